@@ -17,6 +17,7 @@
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [Backing up, restoring and rebuilding 20 GB](backup-speed.md)
+- [Short backups, pipes, and a mark that founds once](backups-and-founding-for-on-call.md)
 - [Blanks in a device's report](blanks-in-a-report.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [Bulk work only by credit](bulk-by-credit.md)
@@ -106,6 +107,7 @@
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [One way to start over](one-way-to-start-over.md)
 - [One way to write a file](one-way-to-write-a-file.md)
+- [An operator's certificate signs only what a server checks](operators-certificates.md)
 - [Own disks in the lab](own-disks.md)
 - [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
 - [Packages, and one RocksDB for a clone](packages.md)

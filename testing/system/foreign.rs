@@ -200,6 +200,7 @@ async fn a_backup_that_is_rescued_under_another_authority_serves_and_can_be_rest
 
     let rescue = "backup.bin --cluster . --into rescued --accept-another-cluster";
     output_of(&mut other.command("restore", rescue)).await;
+    (1..=3).for_each(|server| fs::remove_dir_all(other.path(&format!("data-{server}"))).unwrap());
     let own = (1..=3).flat_map(|server| [format!("server-{server}.pem"), format!("data-{server}")]);
     for name in own.chain(["cluster.toml".to_owned()]) {
         fs::rename(other.path("rescued").join(&name), other.path(&name)).unwrap();

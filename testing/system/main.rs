@@ -17,6 +17,7 @@ mod crowded_rows;
 mod dark_gates;
 mod dealing;
 mod delivery;
+mod deputies;
 mod device_limits;
 mod dishonest_roles;
 mod disks;

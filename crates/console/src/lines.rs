@@ -88,6 +88,7 @@ impl Lines {
             activity.unless_silent(patience, answered).await.map_err(|_| unanswered(&"timed out"))?;
         match answer.map_err(|error| unanswered(&error))? {
             OperatorAnswer::Json(text) => serde_json::from_str(&text).map_err(|error| unanswered(&error)),
+            OperatorAnswer::Denied(reason) => Err(unanswered(&reason)),
             answer => Ok(answer),
         }
     }

@@ -18,13 +18,19 @@ use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use webpki::EndEntityCert;
 
+use crate::Terms;
+use crate::deputy::Appointment;
 use crate::notary::{Badge, Commission};
-use crate::token::Warrant;
+use crate::token::{Warrant, WarrantChain};
 
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
 const SERVER_DOMAIN: &str = "server.seamline.invalid";
 const DEVICE_DOMAIN: &str = "device.seamline.invalid";
 const OPERATOR_NAME: &str = "operator.seamline.invalid";
+/// It is not under that name, so a server that knows no deputies takes one for nobody.
+const DEPUTY_NAME: &str = "deputy.seamline.invalid";
+/// A deputy's carries its [`Appointment`] in a URI that starts with this, and so do those of the devices that it has warranted.
+const APPOINTMENT_URI_PREFIX: &str = "seamline:appointment:1:";
 /// A device issuer signs this one, which gives a server nothing new for as long as it is taken for a peer.
 const OBSERVER_NAME: &str = "observer.device.seamline.invalid";
 /// A device's certificate carries its encoded [`Identity`], [`Issuance`] and [`Warrant`] in a URI that starts with this.
@@ -49,6 +55,8 @@ pub enum Caller {
     Device(Box<DeviceCertificate>),
     /// Whoever has the cluster's authority, and so may change the cluster.
     Operator,
+    /// Whoever has an operator's certificate. It may have ended, which is for the server to judge at each call.
+    Deputy(Terms),
     /// A server's console, which may look at anything and change nothing.
     Observer(Issuer),
     /// Someone with no certificate, who may only ask to enrol.
@@ -65,7 +73,7 @@ pub struct DeviceCertificate {
     /// Who signed it.
     pub issuer: Issuer,
     pub(crate) public_key: Vec<u8>,
-    pub(crate) warrant: Warrant,
+    pub(crate) warrant: WarrantChain,
     pub(crate) badge: Option<Badge>,
 }
 
@@ -96,6 +104,9 @@ impl Caller {
         if certificate.valid_dns_names().any(|name| name == OPERATOR_NAME) {
             return Some(Self::Operator);
         }
+        if certificate.valid_dns_names().any(|name| name == DEPUTY_NAME) {
+            return Some(Self::Deputy(appointment(own)?.terms));
+        }
         // TLS takes a chain in any order. With a second issuer in it, the one that is read here need not be the signer.
         let [_, issuer] = chain else { return None };
         let issuer = commission(issuer.as_ref())?.issuer;
@@ -103,6 +114,7 @@ impl Caller {
             return Some(Self::Observer(issuer));
         }
         let (identity, issuance, warrant) = carried(own, IDENTITY_URI_PREFIX)?;
+        let warrant = Warrant::with(warrant, appointment(own));
         let (public_key, badge) = (certificate.subject_public_key_info().to_vec(), badge(own));
         Some(Self::Device(Box::new(DeviceCertificate {
             identity,
@@ -138,6 +150,10 @@ pub(crate) fn in_generation(generation: Generation, mut params: CertificateParam
 
 pub(crate) fn badge(certificate: &[u8]) -> Option<Badge> {
     carried(certificate, BADGE_URI_PREFIX)
+}
+
+pub(crate) fn appointment(certificate: &[u8]) -> Option<Appointment> {
+    carried(certificate, APPOINTMENT_URI_PREFIX)
 }
 
 pub(crate) fn commission(certificate: &[u8]) -> Option<Commission> {
@@ -201,18 +217,25 @@ pub(crate) fn for_operator() -> CertificateParams {
     for_holder(OPERATOR_NAME.to_owned())
 }
 
+pub(crate) fn for_deputy(appointment: Appointment) -> CertificateParams {
+    let mut params = for_holder(DEPUTY_NAME.to_owned());
+    params.subject_alt_names.push(carrying(APPOINTMENT_URI_PREFIX, &appointment));
+    params
+}
+
 pub(crate) fn for_observer() -> CertificateParams {
     for_holder(OBSERVER_NAME.to_owned())
 }
 
 pub(crate) fn for_device(
-    (identity, warrant): (&Identity, Warrant),
+    (identity, warrant): (&Identity, WarrantChain),
     issuance: Issuance,
     badge: Option<Badge>,
 ) -> CertificateParams {
     let mut params = for_holder(format!("{}.{DEVICE_DOMAIN}", identity.device));
-    params.subject_alt_names.push(carrying(IDENTITY_URI_PREFIX, &(identity, issuance, warrant)));
+    params.subject_alt_names.push(carrying(IDENTITY_URI_PREFIX, &(identity, issuance, warrant.own)));
     params.subject_alt_names.extend(badge.map(|badge| carrying(BADGE_URI_PREFIX, &badge)));
+    params.subject_alt_names.extend(warrant.appointment.map(|it| carrying(APPOINTMENT_URI_PREFIX, &it)));
     params
 }
 

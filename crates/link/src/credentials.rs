@@ -52,7 +52,11 @@ impl Credentials {
     pub fn identity(&self) -> Option<Identity> {
         match self.holder()? {
             Caller::Device(certificate) => Some(certificate.identity),
-            Caller::Server(_) | Caller::Operator | Caller::Observer(_) | Caller::Stranger => None,
+            Caller::Server(_)
+            | Caller::Operator
+            | Caller::Deputy(_)
+            | Caller::Observer(_)
+            | Caller::Stranger => None,
         }
     }
 

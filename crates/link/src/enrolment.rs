@@ -28,8 +28,8 @@ use sha2::{Digest, Sha256};
 use crate::notary::Endorsement;
 use crate::signature::SecretKey;
 use crate::tls::{DIAL_SILENCE_MAX, HANDSHAKE_TIME_MAX, STRANGER_SILENCE_MAX};
-use crate::token::Warrant;
-use crate::{Activity, COUNTERSIGNING_SERVERS_MIN, ShownToken, Standing, Token, certificate};
+use crate::token::WarrantChain;
+use crate::{Activity, COUNTERSIGNING_SERVERS_MIN, ShownToken, Standing, Terms, Token, certificate};
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
@@ -90,6 +90,10 @@ pub enum EnrolRefusal {
     UnknownHome,
     #[error("the token has been revoked: ask for a new one")]
     Revoked,
+    #[error(
+        "the operator's certificate that made this token has been revoked, or has ended: ask for a new token"
+    )]
+    DeputyEnded,
 }
 
 /// Why [`enrol`] failed.
@@ -171,7 +175,7 @@ async fn ask(
 pub struct Application<'a> {
     enrolment: Enrolment,
     key: SubjectPublicKeyInfo,
-    warrant: Warrant,
+    warrant: WarrantChain,
     server: &'a ServerIdentity,
     sender: Sender<Answer>,
 }
@@ -222,6 +226,11 @@ impl<'a> Application<'a> {
         &self.enrolment
     }
 
+    /// The deputy that made the token, if one did. The server must judge whether that has ended.
+    pub fn deputy(&self) -> Option<Terms> {
+        self.warrant.appointment.map(|appointment| appointment.terms)
+    }
+
     /// Gives the device its certificate, or the refusal.
     pub async fn answer(mut self, admission: Admission) -> Result<(), LinkError> {
         let answer = admission.map(|topology| (self.chain(&topology), topology));
@@ -245,7 +254,7 @@ fn examine(
     Request { token, public_key }: &Request,
     server: &ServerIdentity,
     now: SystemTime,
-) -> Result<(Enrolment, SubjectPublicKeyInfo, Warrant), EnrolRefusal> {
+) -> Result<(Enrolment, SubjectPublicKeyInfo, WarrantChain), EnrolRefusal> {
     if !token.is_signed_by(&server.credentials().root) {
         return Err(EnrolRefusal::Forged);
     }

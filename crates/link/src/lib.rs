@@ -6,6 +6,7 @@
 //!                             ──signs──▶  each Token, and a warrant for the device that it names
 //!                             ──signs──▶  each token's secret key  ──signs──▶  its device's badge
 //!                             ──signs──▶  each later scope, each edition of a role, and each revocation
+//!                             ──signs──▶  each Deputy  ──signs──▶  tokens and warrants, for as long as servers take it
 //! ```
 //!
 //! A device makes a [`DeviceKey`], saves it, and trades a [`Token`] for [`Credentials`] with [`enrol`].
@@ -19,9 +20,11 @@ mod authority;
 mod certificate;
 mod countersignature;
 mod credentials;
+mod deputy;
 mod enrolment;
 mod error;
 mod frame;
+mod legacy;
 mod neighbour;
 mod notary;
 mod proxy;
@@ -41,6 +44,7 @@ pub use authority::{Authority, ServerIdentity};
 pub use certificate::{Caller, DeviceCertificate};
 pub use countersignature::{COUNTERSIGNING_SERVERS_MIN, Challenge, Standing};
 pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
+pub use deputy::{Deputy, Power, Terms};
 pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, enrol};
 pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};

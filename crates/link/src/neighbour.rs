@@ -36,7 +36,7 @@ use crate::credentials::generate_key;
 use crate::notary::Keys;
 use crate::signature::PublicKey;
 use crate::tls::provider;
-use crate::token::Warrant;
+use crate::token::{Warrant, WarrantChain};
 use crate::{
     Activity, Caller, Enrolled, InvalidCredentials, Link, LinkError, Notary, Proxy, Signatory, proxy,
 };
@@ -46,7 +46,7 @@ const PROTOCOL: &[u8] = b"seamline-nearby/1";
 const SESSION_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 const CALLER_PURPOSE: &str = "$nearby caller";
 const ACCEPTOR_PURPOSE: &str = "$nearby acceptor";
-/// Over twice what a passport takes.
+/// About twice what a passport takes.
 const PROOF_BYTES_MAX: usize = 2 << 10;
 
 /// What a device shows to its neighbours, and checks theirs with. Unlike a [`Notary`]'s badge, it proves a name too.
@@ -54,7 +54,7 @@ pub struct Passport {
     notary: Notary,
     keys: Keys,
     identity: Identity,
-    warrant: Warrant,
+    warrant: WarrantChain,
     root: PublicKey,
     site_secret: hmac::Key,
 }
@@ -99,7 +99,8 @@ impl Passport {
 
     /// Signs a statement, as [`Notary::sign`] does.
     pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
-        let contents = codec::encode(&(&self.identity.name, self.warrant, statement));
+        let mut contents = codec::encode(&(&self.identity.name, self.warrant.own, statement));
+        contents.extend(self.warrant.appointment.iter().flat_map(codec::encode));
         codec::encode(&(self.keys, self.notary.sign(purpose, &contents)))
     }
 
@@ -107,7 +108,9 @@ impl Passport {
     pub fn verify<'a>(&self, purpose: &str, signed: &'a [u8]) -> Option<(Neighbour, &'a [u8])> {
         let (keys, signed) = codec::decode(signed).ok()?;
         let (signatory, contents) = self.notary.verify_with(keys, purpose, signed)?;
-        let (name, warrant, statement): (String, Warrant, &[u8]) = codec::decode(contents).ok()?;
+        let ((name, warrant, statement), rest) =
+            codec::decode_front::<(String, Warrant, &[u8])>(contents).ok()?;
+        let warrant = warrant.with(if rest.is_empty() { None } else { Some(codec::decode(rest).ok()?) });
         let identity = Identity { name, ..signatory.identity() };
         (identity.home == self.identity.home && warrant.is_for(&identity, self.root))
             .then_some((Neighbour { identity, signatory }, statement))

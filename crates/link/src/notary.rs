@@ -17,12 +17,12 @@
 
 use seamline_core::{
     Binding, DeviceId, Distrust, EditionId, Identity, Incarnation, Issuance, Issuer, KeyPrint, Revocation,
-    Role, Scope, codec,
+    Role, Scope, Topology, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{Pair, PublicKey, Recoverable, SecretKey};
-use crate::{Enrolled, InvalidCredentials};
+use crate::{Enrolled, InvalidCredentials, legacy};
 
 const ISSUER_PREFIX: &str = "seamline issuer 1";
 const BADGE_PREFIX: &str = "seamline badge 2";
@@ -135,13 +135,34 @@ impl Notary {
 
     /// Checks what [`Self::sign`] made on any device, and returns the statement.
     pub fn verify<'a>(&self, purpose: &str, signed: &'a [u8]) -> Result<(Signatory, &'a [u8]), Unproven> {
+        self.verify_unless(purpose, signed, |_| false)
+    }
+
+    /// The same, but it also believes the devices that the cluster had before its root was replaced.
+    pub fn verify_in<'a>(
+        &self,
+        topology: &Topology,
+        purpose: &str,
+        signed: &'a [u8],
+    ) -> Result<(Signatory, &'a [u8]), Unproven> {
+        self.verify_unless(purpose, signed, |key| legacy::has(topology, key, self.root))
+    }
+
+    /// The root need not have vouched for the badge of a key that `is_known`.
+    fn verify_unless<'a>(
+        &self,
+        purpose: &str,
+        signed: &'a [u8],
+        is_known: impl Fn(KeyPrint) -> bool,
+    ) -> Result<(Signatory, &'a [u8]), Unproven> {
         let (statement, endorsement, signature, due): (&[u8], Endorsement, Pair, Hint) =
             codec::decode(signed).map_err(|_| Unproven::Unreadable)?;
         let message = (STATEMENT_PREFIX, purpose, statement, &endorsement);
         let mut keys = Recoverable::choices(signature).filter_map(|it| it.signer(&message));
         let key = keys.find(|&key| hint(key) == due).ok_or(Unproven::Altered)?;
         let keys = endorsement.keys(key).ok_or(Unproven::Foreign)?;
-        Ok((self.signatory(endorsement, keys).ok_or(Unproven::Foreign)?, statement))
+        let known = || Some(endorsement.signatory(key)).filter(|signatory| is_known(signatory.key));
+        Ok((self.signatory(endorsement, keys).or_else(known).ok_or(Unproven::Foreign)?, statement))
     }
 
     /// The keys that [`Self::verify`] works out from this device's signatures.
@@ -167,20 +188,11 @@ impl Notary {
     }
 
     /// Whose badge this is, if the root vouches for the keys that have signed it.
-    fn signatory(&self, Endorsement { badge, mandate, .. }: Endorsement, keys: Keys) -> Option<Signatory> {
-        let (device, home, role, (edition, _)) = badge.holder;
-        let is_vouched_for = badge.commission.is_for(keys.issuer, self.root)
-            && mandate.is_for((device, home, role), keys.token, self.root);
-        is_vouched_for.then(|| Signatory {
-            device,
-            home,
-            role,
-            edition,
-            issuer: badge.commission.issuer,
-            key: KeyPrint::new(badge.holder, &keys.device.hash()),
-            binding: Binding::new(device, &keys.device.hash()),
-            token_incarnation: mandate.incarnation,
-        })
+    fn signatory(&self, endorsement: Endorsement, keys: Keys) -> Option<Signatory> {
+        let (device, home, role, _) = endorsement.badge.holder;
+        let is_vouched_for = endorsement.badge.commission.is_for(keys.issuer, self.root)
+            && endorsement.mandate.is_for((device, home, role), keys.token, self.root);
+        is_vouched_for.then(|| endorsement.signatory(keys.device))
     }
 }
 
@@ -211,12 +223,11 @@ impl Commission {
 
 impl Mandate {
     pub(crate) fn new(
-        identity: &Identity,
+        holder: (DeviceId, Scope, Role),
         incarnation: Incarnation,
         key: PublicKey,
         root: &SecretKey,
     ) -> Self {
-        let holder = (identity.device, identity.home, identity.role);
         Self { incarnation, signature: root.sign(&(MANDATE_PREFIX, holder, incarnation, key)) }
     }
 
@@ -228,6 +239,21 @@ impl Mandate {
 impl Endorsement {
     pub(crate) fn new(badge: Badge, key: PublicKey, (mandate, token): (Mandate, &SecretKey)) -> Self {
         Self { badge, mandate, signature: token.sign_recoverably(&(ENDORSEMENT_PREFIX, badge, key)) }
+    }
+
+    /// Who the holder of a key says that it is.
+    fn signatory(self, key: PublicKey) -> Signatory {
+        let (device, home, role, (edition, _)) = self.badge.holder;
+        Signatory {
+            device,
+            home,
+            role,
+            edition,
+            issuer: self.badge.commission.issuer,
+            key: KeyPrint::new(self.badge.holder, &key.hash()),
+            binding: Binding::new(device, &key.hash()),
+            token_incarnation: self.mandate.incarnation,
+        }
     }
 
     fn keys(self, device: PublicKey) -> Option<Keys> {

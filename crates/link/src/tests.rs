@@ -1,5 +1,7 @@
 //! Handshakes over loopback. They are inside the crate so that they can forge what an attacker could.
 
+mod deputies;
+
 use std::time::{Duration, SystemTime};
 
 use base64::Engine;
@@ -182,7 +184,13 @@ async fn a_token_signed_by_anyone_but_the_root_is_refused() {
     let cluster = Cluster::new().await;
     let (identity, now) = (cluster.token().identity().clone(), SystemTime::now());
     let root = &cluster.identity.credentials().root;
-    let forged = Token::sign(identity, &cluster.topology, now + DAY, root, &generate_key()).unwrap();
+    let (pair, (secret, public)) = (generate_key(), token::draw_secret());
+    let key = signature::SecretKey::load(pair.serialized_der()).unwrap();
+    let mandate =
+        Mandate::new((identity.device, identity.home, identity.role), Incarnation::FIRST, public, &key);
+    let maker = (&root[..], token::Maker::Root(&pair, &key));
+    let forged =
+        Token::sign(identity, &cluster.topology, unix_seconds(now + DAY), maker, (secret, mandate)).unwrap();
     assert!(matches!(cluster.enrol(&forged, now).await, Err(EnrolError::Refused(EnrolRefusal::Forged))));
 }
 

@@ -1,6 +1,6 @@
 //! One-time tokens: all that a new device needs to find its cluster, trust it, and be let in.
 //!
-//! The root signs each token, so servers need no list of them. That one is used only once is for its
+//! The root, or a [`Deputy`], signs each token, so servers need no list of them. That one is used only once is for its
 //! home's seam to decide. A restore can lose that decision, so every earlier token expires with it.
 //!
 //! ```text
@@ -23,13 +23,18 @@ use seamline_platform::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
+use crate::deputy::Appointment;
 use crate::notary::{Badge, Endorsement, Mandate};
 use crate::signature::{Pair, PublicKey, Scalar, SecretKey};
-use crate::{Credentials, WebUrl};
+use crate::{Credentials, Deputy, WebUrl};
 
 /// Starts a token's text, and gives its format's version. It is signed with the contents, so that a token's
 /// signature can never be taken for a certificate's.
 const PREFIX: &str = "seamline2-";
+/// Starts the text of a deputy's, so that an app of format 35 says that it is of another version.
+const DEPUTYS_PREFIX: &str = "seamline3-";
+/// Starts a deputy's signature. The root's is DER, which starts otherwise.
+const BY_DEPUTY: u8 = 0;
 const WARRANT_PREFIX: &str = "seamline warrant 1";
 /// Longer than a token usually lasts, and much shorter than a certificate does.
 const LEAD_MAX_S: u64 = 30 * 24 * 3600;
@@ -65,14 +70,43 @@ struct Contents {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Warrant(Pair);
 
+/// A warrant, with all that leads from it to the root.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct WarrantChain {
+    pub own: Warrant,
+    /// If a deputy has signed in the root's place. Since format 36.
+    pub appointment: Option<Appointment>,
+}
+
+/// Who signs a token.
+pub(crate) enum Maker<'a> {
+    /// The same key in two forms.
+    Root(&'a KeyPair, &'a SecretKey),
+    Deputy(&'a Deputy),
+}
+
 impl Warrant {
-    pub fn new(identity: &Identity, root: &SecretKey) -> Self {
-        Self(root.sign(&(WARRANT_PREFIX, identity)))
+    pub fn new(identity: &Identity, signer: &SecretKey) -> Self {
+        Self(signer.sign(&(WARRANT_PREFIX, identity)))
     }
 
-    pub fn is_for(self, identity: &Identity, root: PublicKey) -> bool {
-        root.has_signed(&(WARRANT_PREFIX, identity), self.0)
+    pub fn with(self, appointment: Option<Appointment>) -> WarrantChain {
+        WarrantChain { own: self, appointment }
     }
+}
+
+impl WarrantChain {
+    pub fn is_for(self, identity: &Identity, root: PublicKey) -> bool {
+        let signer = self.appointment.map_or(Some(root), |it| it.key_for(identity.device, root));
+        signer.is_some_and(|signer| signer.has_signed(&(WARRANT_PREFIX, identity), self.own.0))
+    }
+}
+
+/// A new token's secret, and the key that it has.
+pub(crate) fn draw_secret() -> (Scalar, PublicKey) {
+    std::iter::repeat_with(rand::random)
+        .find_map(|secret| Some((secret, SecretKey::from_scalar(&secret)?.public())))
+        .expect("nearly every number is a key")
 }
 
 /// Why a token cannot be made or read.
@@ -95,9 +129,9 @@ impl Token {
     pub(crate) fn sign(
         identity: Identity,
         topology: &Topology,
-        expires: SystemTime,
-        root: &[u8],
-        root_key: &KeyPair,
+        expires_unix_seconds: u64,
+        (root, maker): (&[u8], Maker<'_>),
+        (secret, mandate): (Scalar, Mandate),
     ) -> Result<Self, InvalidToken> {
         if !(1..=NAME_BYTES_MAX).contains(&identity.name.len()) {
             return Err(InvalidToken::NameLength);
@@ -113,19 +147,18 @@ impl Token {
         if hosts.is_empty() {
             return Err(InvalidToken::UnknownScope(identity.home));
         }
-        let signer = SecretKey::load(root_key.serialized_der()).expect("the root's key is P-256");
-        let (secret, key) = std::iter::repeat_with(rand::random)
-            .find_map(|secret| Some((secret, SecretKey::from_scalar(&secret)?)))
-            .expect("nearly every number is a key");
-        let contents = Contents {
-            warrant: Warrant::new(&identity, &signer),
-            mandate: Mandate::new(&identity, topology.incarnation, key.public(), &signer),
-            identity,
-            expires_unix_seconds: unix_seconds(expires),
-            root: root.to_vec(),
-            hosts,
+        let warrant = match maker {
+            Maker::Root(_, key) => Warrant::new(&identity, key),
+            Maker::Deputy(deputy) => Warrant::new(&identity, &deputy.key),
         };
-        let signature = root_key.sign(&contents.signed_bytes()).expect("a loaded key can sign");
+        let contents =
+            Contents { warrant, mandate, identity, expires_unix_seconds, root: root.to_vec(), hosts };
+        let signature = match maker {
+            Maker::Root(key, _) => key.sign(&contents.signed_bytes()).expect("a loaded key can sign"),
+            Maker::Deputy(Deputy { appointment, key, .. }) => {
+                codec::encode(&(BY_DEPUTY, appointment, key.sign(&(DEPUTYS_PREFIX, &contents))))
+            }
+        };
         Ok(Self { shown: ShownToken { contents, signature }, secret, web_url: None })
     }
 
@@ -179,7 +212,9 @@ impl Token {
         let Identity { device, home, role, .. } = *self.identity();
         self.shown.is_signed_by(self.root())
             && keys.is_some_and(|(own, root)| {
-                self.shown.contents.mandate.is_for((device, home, role), own.public(), root)
+                let is_by = |key| self.shown.contents.mandate.is_for((device, home, role), own.public(), key);
+                is_by(root)
+                    || self.shown.deputys().and_then(|(it, _)| it.key_for(device, root)).is_some_and(is_by)
             })
     }
 }
@@ -189,11 +224,23 @@ impl ShownToken {
         &self.contents.identity
     }
 
-    pub(crate) fn warrant(&self) -> Warrant {
-        self.contents.warrant
+    pub(crate) fn warrant(&self) -> WarrantChain {
+        self.contents.warrant.with(self.deputys().map(|(appointment, _)| appointment))
+    }
+
+    /// The signature, if it is a deputy's.
+    fn deputys(&self) -> Option<(Appointment, Pair)> {
+        codec::decode(self.signature.strip_prefix(&[BY_DEPUTY])?).ok()
     }
 
     pub(crate) fn is_signed_by(&self, root: &[u8]) -> bool {
+        if let Some((appointment, signature)) = self.deputys() {
+            let key = PublicKey::of_certificate(root)
+                .and_then(|root| appointment.key_for(self.identity().device, root));
+            // A later date would make its device's certificate last longer.
+            return self.contents.expires_unix_seconds <= appointment.terms.expires_unix_s
+                && key.is_some_and(|key| key.has_signed(&(DEPUTYS_PREFIX, &self.contents), signature));
+        }
         let algorithm = webpki::ring::ECDSA_P256_SHA256;
         EndEntityCert::try_from(&CertificateDer::from(root))
             .and_then(|root| root.verify_signature(algorithm, &self.contents.signed_bytes(), &self.signature))
@@ -227,7 +274,9 @@ impl FromStr for Token {
     type Err = InvalidToken;
 
     fn from_str(text: &str) -> Result<Self, InvalidToken> {
-        let encoded = text.trim().strip_prefix(PREFIX).ok_or(InvalidToken::UnknownFormat)?;
+        let encoded =
+            [PREFIX, DEPUTYS_PREFIX].into_iter().find_map(|prefix| text.trim().strip_prefix(prefix));
+        let encoded = encoded.ok_or(InvalidToken::UnknownFormat)?;
         let token = encoded.split_once('.').and_then(|(secret, rest)| {
             let bytes = |part| BASE64_URL_SAFE_NO_PAD.decode(part).ok();
             let (web_url, shown) = match rest.split_once('.') {
@@ -249,7 +298,8 @@ impl fmt::Display for Token {
         let shown = BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&self.shown));
         let url = self.web_url.as_ref().map(|url| BASE64_URL_SAFE_NO_PAD.encode(url.to_string()) + ".");
         let url = url.unwrap_or_default();
-        write!(f, "{PREFIX}{}.{url}{shown}", BASE64_URL_SAFE_NO_PAD.encode(self.secret))
+        let prefix = if self.shown.deputys().is_some() { DEPUTYS_PREFIX } else { PREFIX };
+        write!(f, "{prefix}{}.{url}{shown}", BASE64_URL_SAFE_NO_PAD.encode(self.secret))
     }
 }
 

@@ -4,21 +4,18 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER;
 use seamline_core::{
-    Binding, DeviceId, Distrust, EditionId, Generation, Identity, Incarnation, Issuer, KeyPrint, Permissions,
+    Binding, DeviceId, Distrust, EditionId, Generation, Incarnation, Issuer, KeyPrint, Permissions,
     Revocation, Role, Roles, RollDay, Scope, ServerId, ServerInfo, Topology, codec,
 };
-use seamline_link::{AddressBook, Authority, Dialer, Proxy, Token, WebUrl};
+use seamline_link::{AddressBook, Authority, Dialer, Power, Proxy, WebUrl};
 use seamline_output::Readers;
 use seamline_server::shell::{Logins, Secrets, reserve};
 use seamline_server::{FOUNDING_VERSION, Heritage, Placement, Ruling, Rulings, Tuning};
 use serde::{Deserialize, Serialize};
-
-use crate::tags::draw_devices;
 
 /// Where `seamline up` keeps its cluster unless told otherwise.
 pub const DEFAULT_DIRECTORY: &str = ".seamline";
@@ -354,9 +351,9 @@ impl ClusterDirectory<'_> {
         self.0.join("restored-from")
     }
 
-    /// Whether it has an authority.
+    /// Whether it has an authority, a link to one that is out of reach, or an operator's certificate.
     pub fn holds_a_cluster(&self) -> bool {
-        self.authority_path().exists()
+        self.authority_path().symlink_metadata().is_ok() || self.deputy_path().exists()
     }
 
     /// Makes a new cluster.
@@ -369,11 +366,18 @@ impl ClusterDirectory<'_> {
             config.shut_out.is_empty(),
             "that configuration is another cluster's: remove its `shut_out` and `roll`"
         );
-        self.found(config, &Authority::generate(), &Secrets::generate())
+        self.found(config, (&Authority::generate(), None), &Secrets::generate())
     }
 
     /// The authority is written first and named last, so an attempt that was cut short can be known, and repeated.
-    pub(crate) fn found(&self, config: &Config, authority: &Authority, secrets: &Secrets) -> Result<()> {
+    ///
+    /// If it is `kept` in a file elsewhere, the directory gets only a link to that.
+    pub(crate) fn found(
+        &self,
+        config: &Config,
+        (authority, kept): (&Authority, Option<&Path>),
+        secrets: &Secrets,
+    ) -> Result<()> {
         let (directory, topology) = (self.0.display(), config.topology()?);
         ensure!(
             !self.holds_a_cluster(),
@@ -387,7 +391,10 @@ impl ClusterDirectory<'_> {
             "{directory} holds a cluster's identities: put its authority.pem back, or choose another directory"
         );
 
-        write(&draft, &authority.to_pem(), Readers::Owner)?;
+        match kept {
+            Some(kept) => std::os::unix::fs::symlink(kept, &draft)?,
+            None => write(&draft, &authority.to_pem(), Readers::Owner)?,
+        }
         write(&self.config_path(), &toml::to_string(config)?, Readers::Anybody)?;
         self.set_secrets(secrets)?;
         for &server in topology.servers.keys() {
@@ -512,10 +519,30 @@ impl ClusterDirectory<'_> {
         write(path, &(note.to_owned() + &toml::to_string(config)?), Readers::Anybody)
     }
 
+    /// Of the list of servers whose identities were made in advance, and may since have been moved to their machines.
+    pub(crate) fn spares_path(&self) -> PathBuf {
+        self.0.join("spares")
+    }
+
+    fn has_made_identity(&self, server: ServerId) -> Result<bool> {
+        let spares = read_list(&self.spares_path())?.unwrap_or_default();
+        Ok(self.identity_path(server).exists() || spares.lines().any(|line| line == server.to_string()))
+    }
+
+    /// Fails unless it has made a server's identity, or can make one.
+    pub(crate) fn ensure_identity_possible(&self, server: ServerId) -> Result<()> {
+        if !self.has_made_identity(server)? {
+            self.authority().with_context(|| {
+                format!("there is no server-{server}.pem, which `seamline operator spare {server}` makes in advance")
+            })?;
+        }
+        Ok(())
+    }
+
     /// Makes an identity for a server that was added, unless it has one.
     pub(crate) fn create_identity(&self, server: ServerId) -> Result<()> {
         let path = self.identity_path(server);
-        if path.exists() {
+        if path.exists() || (self.has_made_identity(server)? && self.authority().is_err()) {
             return Ok(());
         }
         write(
@@ -537,19 +564,6 @@ impl ClusterDirectory<'_> {
             &identity_text(&self.authority()?, server, generation, topology),
             Readers::Owner,
         )
-    }
-
-    /// Ids for new devices, whose tags no other device of this directory has.
-    pub(crate) fn new_devices(&self, count: usize) -> Result<Vec<DeviceId>> {
-        let path = self.tags_path();
-        draw_devices(&path, count).with_context(|| format!("cannot add to {}", path.display()))
-    }
-
-    /// A token for one such device.
-    pub fn token(&self, name: &str, home: Scope, role: Role, expires: SystemTime) -> Result<Token> {
-        let (authority, topology) = (self.authority()?, self.topology()?);
-        let identity = Identity { device: self.new_devices(1)?[0], name: name.to_owned(), home, role };
-        Ok(authority.token_for(&topology, identity, expires)?)
     }
 
     /// What a token for a browser must say of the servers.
@@ -597,14 +611,8 @@ impl ClusterDirectory<'_> {
 
     /// Calls as an operator, at the configuration's addresses as well as the cluster's.
     pub fn dialer(&self, proxy: Option<Proxy>) -> Result<Dialer> {
-        let dialer = Dialer::new(&self.authority()?.operator_credentials(), proxy)?;
+        let dialer = Dialer::new(&self.signer(Power::Look)?.credentials(), proxy)?;
         Ok(dialer.with_addresses(AddressBook::open(self.0).with_members(&self.topology()?)))
-    }
-
-    pub(crate) fn authority(&self) -> Result<Authority> {
-        let path = self.authority_path();
-        let read = || anyhow::Ok(Authority::from_pem(&fs::read_to_string(&path)?)?);
-        read().with_context(|| format!("cannot read {}, which `seamline init` makes", path.display()))
     }
 }
 

@@ -52,7 +52,8 @@ pub fn run(options: &Options, reporter: &dyn Reporter) -> Result<()> {
         reporter,
         "Made a cluster in {directory}.
 
-Keep {authority} to yourself: it makes tokens, and no server needs it.
+Keep {authority} to yourself: it can do anything, and no server needs it. Once the
+cluster runs, `seamline operator issue` makes certificates for daily work, so that it can stay in a safe.
 Give each server cluster.toml and its own server-N.pem. MOVE its data-N there too: that founds the cluster, once,
 so keep no copy of it. Then start it, now and ever after, with:
 

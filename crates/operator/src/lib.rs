@@ -1,7 +1,7 @@
 //! The operator's actions on a cluster and its directory. Each public module is one, with its `Options` and a `run`.
 //!
 //! An action prints nothing and catches no signal: it speaks through the [`Reporter`] that it is given. Below the actions are
-//! `operator` (the line to the servers), `errand` (a device for one job), and the directory: `config`, `changes` and `lists`.
+//! `operator` (the line to the servers), `errand` (a device for one job), and the directory: `config`, `signer`, `changes` and `lists`.
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
@@ -13,6 +13,7 @@ pub mod backup;
 mod changes;
 pub mod cluster;
 mod config;
+pub mod deputies;
 pub mod erase;
 mod errand;
 pub mod export;
@@ -23,6 +24,7 @@ mod operator;
 mod progress;
 pub mod release_frozen;
 pub mod restore;
+mod signer;
 mod tags;
 mod terminal;
 pub mod token;

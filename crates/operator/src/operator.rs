@@ -1,8 +1,8 @@
 //! The operator's line to the cluster: to whichever server answers, with the cluster's authority.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -46,6 +46,23 @@ pub const UNCONFIRMED: &str =
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Of the servers that answer, one that can get nothing agreed is taken only if it is this much the quickest.
 const LEADERLESS_HANDICAP: Duration = Duration::from_secs(1);
+
+/// A server's reason for refusing an operator's certificate a call, which it has then not carried out.
+#[derive(Debug, Clone)]
+pub struct Denied(String);
+
+impl std::fmt::Display for Denied {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Denied {}
+
+/// Says that a change may yet take effect, unless it was refused.
+fn unconfirmed(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<DeviceRefusal>() || error.is::<Denied>() { error } else { error.context(UNCONFIRMED) }
+}
 
 pub struct Operator<'a> {
     switchboard: Switchboard<'a>,
@@ -307,8 +324,7 @@ impl<'a> Operator<'a> {
 
     /// The same for a call that changes something.
     pub async fn tell_home(&mut self, home: Scope, call: DeviceCall) -> Result<DeviceAnswer> {
-        let answer = self.ask_home(home, call).await;
-        answer.map_err(|error| if error.is::<DeviceRefusal>() { error } else { error.context(UNCONFIRMED) })
+        self.ask_home(home, call).await.map_err(unconfirmed)
     }
 
     /// Asks about the devices of every home that has a host to answer. It says which are left out.
@@ -476,7 +492,7 @@ impl<'a> Operator<'a> {
             asks += 1;
             let verdict;
             (verdict, self.overview) =
-                self.switchboard.ask(&self.sealed(order)?).await.context(UNCONFIRMED)?;
+                self.switchboard.ask(&self.sealed(order)?).await.map_err(unconfirmed)?;
             let is_stale = verdict == Err(OrderRefusal::Access(AccessRefusal::StaleSeal));
             match if is_stale { Ok(Progress::Submitted) } else { verdict } {
                 Ok(Progress::Agreed) => return Ok(()),
@@ -538,7 +554,10 @@ impl<'a> Operator<'a> {
 
 impl Line {
     async fn ask(&mut self, call: &OperatorCall, silence_max: Duration) -> Result<OperatorAnswer> {
-        Ok(self.orders.ask(call, &mut self.answers, silence_max).await?)
+        match self.orders.ask(call, &mut self.answers, silence_max).await? {
+            OperatorAnswer::Denied(reason) => Err(Denied(reason).into()),
+            answer => Ok(answer),
+        }
     }
 }
 
@@ -565,8 +584,11 @@ impl Switchboard<'_> {
                     return Ok((verdict, overview));
                 }
                 Err(error) if matches!(error.downcast_ref(), Some(LinkError::Untrusted(_))) => {
-                    return Err(error.context("authority.pem is not this cluster's"));
+                    let file =
+                        if self.directory.authority_path().exists() { "authority" } else { "operator" };
+                    return Err(error.context(format!("{file}.pem is not this cluster's")));
                 }
+                Err(error) if error.is::<Denied>() => return Err(error),
                 Err(error) if started.elapsed() > PATIENCE && tries >= ASKS_MIN => {
                     return Err(error.context(format!("no server that has scope {} is serving", self.scope)));
                 }
@@ -628,17 +650,20 @@ impl Switchboard<'_> {
     /// A line to the first server that will do.
     async fn call_all(&mut self) -> Result<Line> {
         let (this, are_all_silent) = (&*self, &AtomicBool::new(true));
+        let denial = &OnceLock::new();
         let call = |(&id, info): (&ServerId, &ServerInfo)| {
             Box::pin(this.call(id, info.address.clone()).inspect_err(|error| {
                 let is_silent = matches!(error.downcast_ref(), Some(LinkError::TimedOut));
                 are_all_silent.fetch_and(is_silent, Ordering::Relaxed);
+                error.downcast_ref::<Denied>().map(|denied| denial.set(denied.clone()));
             }))
         };
         let called = select_ok(self.topology.servers.iter().map(call)).await.map(|(line, _)| line);
         if called.is_err() && are_all_silent.load(Ordering::Relaxed) {
             self.silence_max = SILENCE_MAX.min(2 * self.silence_max);
         }
-        called
+        // The last to fail is usually a server that is down.
+        called.map_err(|error| denial.get().cloned().map_or(error, Into::into))
     }
 
     async fn dial(&self, server: ServerId, address: &str) -> Result<Line, LinkError> {

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Distrust, Incarnation, Permissions, Topology};
 use seamline_link::Authority;
 use seamline_server::shell::{Scratch, Secrets, reserve};
@@ -84,8 +85,8 @@ fn make(
     let backup = &mut loaded.backup;
     ensure!(
         backup.label().cluster == authority.cluster_name() || accept_another_cluster,
-        "{} is the backup of another cluster than that in {}: check both. If its own authority.pem is lost, add \
-        --accept-another-cluster, and enrol every device afresh",
+        "{} is the backup of another cluster than that in {}: check both. If its own authority.pem is lost or has leaked, add \
+        --accept-another-cluster, and enrol every device afresh. The tickets of the backup's devices will still admit",
         files[0].display(),
         cluster.display()
     );
@@ -100,7 +101,7 @@ fn make(
     let inherited = heritage_of(backed_up, &old, last.as_ref());
     let (doubted, mut undecided) = repeat_orders(&old, last, &mut config, backup)?;
     (config.incarnation, config.version) = (Some(incarnation), None);
-    let topology = sealed_topology(&config, &authority, &backup.label().topology)?;
+    let topology = sealed_topology(&config, &authority, backup)?;
     // The next restore may be of an earlier backup, and come before any command has brought this file up to date.
     let placement = backup.placement(&topology)?;
     let Config { revoked, editions, .. } = Config::from(&placement.topology);
@@ -117,7 +118,10 @@ fn make(
     new.inherit_tags(&old)?;
     ERASURES.add(&new, &ERASURES.read(&old)?)?;
     ARCHIVES.add(&new, &ARCHIVES.read(&old)?)?;
-    new.found(&config, &authority, &secrets)?;
+    // A key that is in a safe must not be copied out of it.
+    let kept =
+        old.authority_path().is_symlink().then(|| fs::canonicalize(old.authority_path())).transpose()?;
+    new.found(&config, (&authority, kept.as_deref()), &secrets)?;
     let into = into.display();
     say!(
         reporter,
@@ -197,8 +201,10 @@ fn all_distrust<'a>(backup: &Backup, files: impl Iterator<Item = &'a Config>) ->
     Ok(distrust)
 }
 
-/// The configuration's topology, with seals on its roles and on the scopes that the backup lacks.
-fn sealed_topology(config: &Config, authority: &Authority, backed_up: &Topology) -> Result<Topology> {
+/// The configuration's topology, with seals on its roles and on the scopes that the backup lacks. If the backup has another
+/// root, its devices' keys are sealed too.
+fn sealed_topology(config: &Config, authority: &Authority, backup: &Backup) -> Result<Topology> {
+    let backed_up = &backup.label().topology;
     let mut roles = config.roles_with_editions()?;
     for (role, id, permissions) in roles.clone().history() {
         roles.add_seal(authority.seal(role, id, permissions));
@@ -206,6 +212,11 @@ fn sealed_topology(config: &Config, authority: &Authority, backed_up: &Topology)
     let mut topology = Topology { roles, ..config.topology()? };
     for entry in config.scopes.iter().filter(|it| !backed_up.scopes.contains_key(&it.name)) {
         topology.add_seal(authority.seal_scope(entry.name, entry.stock));
+    }
+    if backup.label().cluster != authority.cluster_name() {
+        let enrolments = backup.enrolments()?;
+        let signers = enrolments.iter().filter(|it| !it.identity.is_errand());
+        topology.add_seal(authority.seal_legacy(backed_up, signers.flat_map(Enrolment::prints)));
     }
     Ok(topology)
 }

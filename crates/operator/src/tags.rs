@@ -16,14 +16,13 @@ use std::path::Path;
 use seamline_core::DeviceId;
 
 /// Draws ids whose tags are not in the list at `path`, and adds those. Several commands may do so at once.
-pub fn draw_devices(path: &Path, count: usize) -> io::Result<Vec<DeviceId>> {
+pub fn draw_devices(path: &Path, count: usize, draw: impl FnMut() -> DeviceId) -> io::Result<Vec<DeviceId>> {
     let mut file = File::options().read(true).append(true).create(true).open(path)?;
     file.lock()?;
     let mut list = Vec::new();
     file.read_to_end(&mut list)?;
     let mut taken: HashSet<_> = String::from_utf8_lossy(&list).lines().map(str::to_owned).collect();
-    let drawn = repeat_with(|| DeviceId(rand::random()));
-    let devices: Vec<_> = drawn.filter(|device| taken.insert(device.tag())).take(count).collect();
+    let devices: Vec<_> = repeat_with(draw).filter(|device| taken.insert(device.tag())).take(count).collect();
     // The line break comes first, so that a line which a crash cut short spoils no other.
     let lines: String = devices.iter().map(|device| format!("\n{}", device.tag())).collect();
     file.write_all(lines.as_bytes())?;
@@ -43,7 +42,8 @@ mod tests {
     #[test]
     fn no_two_devices_share_a_tag() {
         let directory = tempfile::tempdir().unwrap();
-        let draw = || draw_devices(&directory.path().join("tags"), 300_000).unwrap();
+        let draw =
+            || draw_devices(&directory.path().join("tags"), 300_000, || DeviceId(rand::random())).unwrap();
         let devices =
             std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(draw)).map(|it| it.join().unwrap()));
         let tags: HashSet<_> = devices.iter().flatten().map(|device| device.tag()).collect();

@@ -14,6 +14,15 @@ pub fn printable(line: &str) -> String {
     printable
 }
 
+/// A moment in seconds since 1970, as in `2027-07-31 18:05 UTC`.
+pub fn date(unix_s: u64) -> String {
+    let moment =
+        i64::try_from(unix_s).ok().and_then(|unix_s| time::UtcDateTime::from_unix_timestamp(unix_s).ok());
+    moment.map_or("some far date".to_owned(), |it| {
+        format!("{} {:02}:{:02} UTC", it.date(), it.hour(), it.minute())
+    })
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

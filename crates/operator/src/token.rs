@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use seamline_core::{Identity, Role, Scope};
-use seamline_link::Token;
+use seamline_link::{Power, Token};
 
 pub(crate) use self::names::append_lines;
 use crate::config::ClusterDirectory;
@@ -38,14 +38,14 @@ pub fn run(
     &Options { ref cluster, home, ref name, count, role, days, browser }: &Options,
 ) -> Result<Vec<Token>> {
     let cluster = ClusterDirectory(cluster);
-    let (authority, topology) = (cluster.authority()?, cluster.topology()?);
+    let (signer, topology) = (cluster.signer(Power::Run)?, cluster.topology()?);
     ensure!(!topology.stock_scopes.contains(&home), "{home} is a stock scope: choose a site as the home");
     let web_url = browser.then(|| cluster.web_url()).transpose()?;
     let expires = SystemTime::now() + DAY * days.into();
     let names = if count == 1 { vec![name.clone()] } else { cluster.next_names(home, name, count)? };
-    let devices = cluster.new_devices(count as usize)?;
+    let (devices, _lock) = cluster.new_signing_devices(&signer, (home, role), count as usize)?;
     let sign = |(name, device)| {
-        let token = authority.token_for(&topology, Identity { device, name, home, role }, expires);
+        let token = signer.token_for(&topology, Identity { device, name, home, role }, expires);
         token.map(|token| web_url.iter().cloned().fold(token, Token::for_browser))
     };
     let tokens = names.iter().cloned().zip(devices).map(sign).collect::<Result<Vec<_>, _>>()?;

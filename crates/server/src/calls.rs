@@ -87,6 +87,8 @@ pub enum OperatorAnswer {
     Upgrade,
     /// Another answer. See [`OperatorCall::PreferJson`].
     Json(String),
+    /// To any call that an operator's certificate does not allow, with the reason. Since format 36.
+    Denied(String),
 }
 
 /// A server's disk errors since its process began. After each, the server starts afresh, and so do its counters.

@@ -158,7 +158,7 @@ pub(crate) fn verify(
     list: &GateList,
     text: &str,
 ) -> Result<Verified, BadCode> {
-    let (signer, pass) = read(device, text)?;
+    let (signer, pass) = read(device, topology, text)?;
     if pass.site != list.site {
         return Err(BadCode::WrongSite);
     }
@@ -173,17 +173,17 @@ pub(crate) fn verify(
 
 /// The sale that a genuine code is of, whether or not any gate would take it.
 pub fn sale_of_code(device: &Device, text: &str) -> Option<SaleName> {
-    Some(read(device, text).ok()?.1.sale)
+    Some(read(device, &device.peek_topology().ok()?, text).ok()?.1.sale)
 }
 
 /// The first reading of a scanner's text that has a true signature, or else what is wrong with the plainest.
-fn read(device: &Device, text: &str) -> Result<(Signatory, Pass), BadCode> {
+fn read(device: &Device, topology: &Topology, text: &str) -> Result<(Signatory, Pass), BadCode> {
     if text.chars().nth(CODE_CHARACTERS_MAX).is_some() {
         return Err(BadCode::Unreadable);
     }
     let mut outcomes = scanners::readings(text, PREFIX).map(|encoded| {
         let signed = BASE32_NOPAD.decode(encoded.as_bytes()).map_err(|_| BadCode::Unreadable)?;
-        let (signer, statement) = device.verify(PURPOSE, &signed)?;
+        let (signer, statement) = device.verify_in(topology, PURPOSE, &signed)?;
         let pass = row::decode::<Pass>(statement).ok().filter(|pass| pass.sale.id.is_stamped());
         Ok((signer, pass.filter(|pass| pass.place < u64::MAX).ok_or(BadCode::Unreadable)?))
     });

@@ -40,10 +40,10 @@ pub(crate) fn is_from_before_a_move(
     let tag = signer.device.tag();
     Ok(rows(list.reprints(&pass.sale, &pass.line), tag.clone())?.next().is_some()
         || rows(list.signed_reprints(&pass.sale, &pass.line), tag + "/")?
-            .any(|entry| successor_in(device, &entry).is_some_and(is_trusted)))
+            .any(|entry| successor_in(device, topology, &entry).is_some_and(is_trusted)))
 }
 
-fn successor_in(device: &Device, entry: &Entry) -> Option<Signatory> {
-    let (successor, statement) = device.verify(PURPOSE, entry.value()?).ok()?;
+fn successor_in(device: &Device, topology: &Topology, entry: &Entry) -> Option<Signatory> {
+    let (successor, statement) = device.verify_in(topology, PURPOSE, entry.value()?).ok()?;
     (statement == codec::encode(&(entry.scope, &entry.key))).then_some(successor)
 }

@@ -204,6 +204,16 @@ impl Backup {
         Ok(writes)
     }
 
+    /// Those of every home.
+    pub fn enrolments(&self) -> Result<Vec<Enrolment>> {
+        let mut enrolments = Vec::new();
+        for scope in self.state.scopes() {
+            let rows = self.state.rows(scope, Enrolment::PREFIX, None, usize::MAX)?;
+            enrolments.extend(rows.iter().filter_map(|(_, row)| Enrolment::of_row(row)));
+        }
+        Ok(enrolments)
+    }
+
     fn enrolled(&self) -> Result<BTreeMap<DeviceId, Identity>> {
         let mut enrolled = BTreeMap::new();
         for scope in self.state.scopes() {

@@ -65,7 +65,7 @@ pub async fn run(
     let is_past = |day: &Name| past.contains(day) || has_ended(day, SystemTime::now());
     ensure!(is_past(&day), "nothing says that {day} is past. If it is, add --past {day}");
     let directory = ClusterDirectory(&cluster);
-    let cluster = directory.authority()?.cluster_name();
+    let cluster = directory.signer(seamline_link::Power::Run)?.cluster_name();
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
     let work = async |device: &Device| {
         if !file.try_exists()?

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use seamline_core::ServerId;
-use seamline_link::Proxy;
+use seamline_link::{Power, Proxy};
 use seamline_server::shell::{
     BackedUp, Concession, OperatorAnswer, OperatorCall, take_backup, verify_backup, whole_region,
 };
@@ -98,7 +98,7 @@ async fn take(
 ) -> Result<()> {
     let directory = ClusterDirectory(&cluster);
     let bytes_per_s = Config::read(&directory.config_path())?.tuning()?.copy_bytes_per_s;
-    let name = directory.authority()?.cluster_name();
+    let name = directory.signer(Power::Backup)?.cluster_name();
     let heritage = directory.heritage()?;
     let dialer = directory.dialer(proxy.clone())?;
     let concession = match (partial, accept_missing_edits) {

@@ -87,6 +87,14 @@ pub enum DeviceChange {
 }
 
 impl Change {
+    pub(super) fn needs_the_root(&self) -> bool {
+        use DeviceChange::SetRoles;
+        matches!(
+            self,
+            Self::AddScope(..) | Self::AddStockScope(..) | Self::RenewServer(_) | Self::Devices(SetRoles(_))
+        )
+    }
+
     pub(super) fn only_reads(&self) -> bool {
         use DeviceChange::{List, Quarantine};
         matches!(

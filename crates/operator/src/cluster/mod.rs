@@ -16,8 +16,8 @@ mod recovery;
 mod release;
 mod removal;
 mod renewal;
-mod revocation;
-mod roster;
+pub(crate) mod revocation;
+pub(crate) mod roster;
 mod shredding;
 mod vouch;
 
@@ -62,6 +62,9 @@ pub async fn run(
         return on_site::revoke(&ClusterDirectory(&cluster), device, reporter);
     }
     let directory = ClusterDirectory(&cluster);
+    if change.needs_the_root() {
+        directory.authority()?;
+    }
     let mut before = Config::read(&directory.config_path())?;
     let configured = before.topology()?;
     let is_rescue = matches!(change, Change::Show(_) | Change::Vouch(..) | Change::ForceSeam(..));
@@ -224,6 +227,7 @@ async fn agree(
         Change::Finalize => return finalize::run(operator).await.map(|()| None),
         Change::AddServer(id, info) => {
             check_address(id, &info.address)?;
+            operator.directory().ensure_identity_possible(id)?;
             disks::note_newcomer(operator, id)?;
             Order::AddServer(id, info)
         }

@@ -6,6 +6,7 @@
 use anyhow::{Context, Result};
 use seamline_core::{DeviceId, Revocation};
 use seamline_device::revocation_code;
+use seamline_link::Power;
 use seamline_server::{AccessOrder, OperatorChange, Order, Ruling};
 
 use super::revocation;
@@ -43,7 +44,7 @@ pub(super) async fn deliver_codes(operator: &mut Operator<'_>, device: DeviceId)
     let number_in = |line: &str| line.strip_prefix(&format!("{device} "))?.strip_suffix('.')?.parse().ok();
     for number in list.lines().filter_map(number_in) {
         if !operator.overview().placement.rulings.has_revocation(device, number) {
-            let revocation = operator.directory().authority()?.revoke(device, number);
+            let revocation = operator.directory().signer(Power::Run)?.revoke(device, number);
             revocation::deliver(operator, &revocation).await?;
             operator.until_agreed(&Order::Access(AccessOrder::Rule(device, Ruling::Revoked))).await?;
         }

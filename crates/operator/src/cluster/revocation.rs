@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::{DeviceId, Revocation, ServerId, ServerInfo};
+use seamline_link::Power;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{
     AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, MOVED_PREFIX, Order, Progress, Ruling,
@@ -57,7 +58,7 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId) -> Result<Option
     let highest = operator.overview().placement.rulings.revocations_of(device).max(Revocation::NUMBER_MIN);
     let number = highest.checked_add(rand::random_range(1..Revocation::NUMBER_MIN));
     let Some(number) = number else { return Ok(Some(order)) };
-    let revocation = operator.directory().authority()?.revoke(device, number);
+    let revocation = operator.directory().signer(Power::Run)?.revoke(device, number);
     deliver(operator, &revocation).await?;
     let noted = operator.directory().note_revocation(&revocation);
     let (holding, others) = tell_every_member(operator, &revocation).await;

@@ -15,8 +15,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use seamline_core::{DeviceId, Identity};
+use seamline_core::Identity;
 use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
+use seamline_link::Power;
 use seamline_output::OutputFile;
 use seamline_tickets::{Books, Name, Roster};
 
@@ -176,10 +177,11 @@ fn token(Options { scope, cluster, token, .. }: &Options) -> Result<Token> {
     match errand::token(&directory, "exporter", *scope, Role::Member) {
         // It writes nothing under its tag, so it can do without the directory's list of those.
         Err(error) if is_read_only(&error) => {
-            let device = DeviceId(rand::random());
+            let signer = directory.signer(Power::Run)?;
+            let device = signer.draw_device();
             let identity = Identity { device, name: "exporter".into(), home: *scope, role: Role::Member };
             let expires = SystemTime::now() + errand::TOKEN_LIFETIME;
-            Ok(directory.authority()?.token_for(&directory.topology()?, identity, expires)?)
+            signer.token_for(&directory.topology()?, identity, expires)
         }
         token => token,
     }

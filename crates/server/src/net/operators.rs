@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use seamline_cluster::SessionId;
-use seamline_core::Format;
 use seamline_core::limits::time_on_a_thin_link;
-use seamline_link::Link;
+use seamline_core::{Format, Incarnation};
+use seamline_link::{Link, Terms};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::deputies::{self, Denial};
 use crate::shell::{Inbox, Input};
 use crate::{Finding, OperatorAnswer, OperatorCall};
 
@@ -18,12 +19,15 @@ const CALL_BYTES_MAX: usize = 4 << 20;
 /// has the last answer, which may still be on its way.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
-/// A call that is not allowed ends the connection. Trust is asked about once the answer is there, since a server that is
+/// A call that is not allowed ends the connection. A `deputy`, which comes with the server's incarnation, is told why.
+///
+/// Trust is asked about once the answer is there, since a server that is
 /// just starting does not know yet whom it has shut out.
 pub(super) async fn serve(
     session: SessionId,
     link: Link,
     is_allowed: impl Fn(&OperatorCall) -> bool,
+    deputy: Option<(Terms, Incarnation)>,
     is_trusted: impl Fn() -> bool,
     inbox: &Inbox,
 ) {
@@ -37,6 +41,16 @@ pub(super) async fn serve(
         if let OperatorCall::PreferJson = call {
             prefers_json = true;
             continue;
+        }
+        if let Some((terms, incarnation)) = deputy
+            && let Err(denial) = deputies::judge(terms, &call, incarnation, inbox).await
+        {
+            if denial != Denial::Unsure {
+                tracing::info!(operator = %terms.id, %denial, "refused an operator's call");
+                answers.queue(&OperatorAnswer::Denied(denial.to_string()));
+                timeout(IDLE_MAX, async { tokio::join!(answers.close(), calls.drain()) }).await.ok();
+            }
+            break;
         }
         let (reply, answer) = oneshot::channel();
         inbox.post_from_caller(Input::Operator(session, call, reply), 0).await;

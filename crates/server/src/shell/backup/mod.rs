@@ -303,6 +303,7 @@ impl Line {
         let answer = try_join(self.calls.flush(), self.answers.receive_unless_silent(patience)).await;
         match answer.map(|((), answer)| answer) {
             Ok(OperatorAnswer::Backup(answer)) => Ok(answer),
+            Ok(OperatorAnswer::Denied(reason)) => Err(self.failed(&reason)),
             Ok(_) | Err(LinkError::TimedOut) => Err(self.failed("it did not answer")),
             Err(error) => Err(self.failed(&error.to_string())),
         }
