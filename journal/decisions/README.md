@@ -43,9 +43,11 @@
 - [Roles that create and cannot erase](create-only-roles.md)
 - [Crossed transfers at old gates](crossed-transfers-at-old-gates.md)
 - [A bad bit in every log](damaged-logs.md)
+- [No customer waits for a region that is down](dark-scopes.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
 - [A decision follows its causes to each voter](decisions-follow-their-causes.md)
 - [Checking dependencies](dependencies.md)
+- [A new item passes over silent scopes by a detour](detours.md)
 - [A budget for each device](device-budgets.md)
 - [Damage on a device must not read as absence](device-damage.md)
 - [When a device leaves its server](device-failover.md)

@@ -19,7 +19,7 @@ So **spread hosts stay spread**: with no spare in a region of its own, the silen
 A silent site is dealt none of a new item. Its keeper is still picked by the name's hash alone.
 
 **Passing over a silent keeper was built (`8919991c`), and undone.** We guessed that nothing but the listing depended on the hash. But both sides of a forced root can create one item, and each side hears other scopes. The item then had two keepers, also after the sides had met: a second test sold eight tickets for four seats, with no alarm. With one keeper it sold none twice.
-The same could happen if the two sides differ in their stock scopes, which was not tried. A safe design needs the merge of a force to notice two keepers, and freeze the item.
+The same could happen if the two sides differ in their stock scopes, which was not tried. A safe design needs the merge of a force to notice two keepers, and freeze the item. [Another was found later](detours.md).
 
 ## The end of a shift
 

@@ -1,28 +1,43 @@
-"""An item has one keeper, whoever creates it."""
+"""An item has one keeper and one first deal, whoever creates it."""
 
 from pytest import mark
 
-from cases.rig import CONTROL, Cluster, Device, expect, result, seat, sync, until
+from cases.rig import CONTROL, Cluster, Device, expect, line, result, seat, sync, until
+from cases.rig.processes import Json
 
 
 def sells(till: Device, label: str) -> bool:
     return result(till.offer(label, seat(label, "hall", scope="tour"), wait_ms=5000)) == "confirmed"
 
 
-@mark.fixed("two-keepers")
-def test_no_seat_sells_twice_after_both_sides_of_a_forced_root_have_created_its_item() -> None:
+def create_on_both_sides_of_a_force(item: Json, sale: Json) -> tuple[Device, Device]:
+    """The old voters' side makes one sale. Returns a device of that side and one of the other, once the two have met."""
     cluster = Cluster(is_proxied=True, depot=[4, 5, 6], south=[7, 8, 9], spares=[10, 11])
     near, far = cluster.device("operator", "near"), cluster.device("operator", "far", "south")
-    hall = {"scope": "tour", "items": [{"item": "hall", "seats": [["1A", "1B"]]}], "timeout_ms": 120_000}
+    request = {"scope": "tour", "items": [item], "timeout_ms": 120_000}
     if not CONTROL:
         cluster.split([1, 2, 4, 5, 6, "near"], [3, 7, 8, 9, 10, 11, "far", "force"])
-    near.ask("create_items", **hall)
+    near.ask("create_items", **request)
     assert near.syncs()
-    near.sell("1A", seat("1A", "hall", scope="tour"))
+    near.sell("first", sale)
     if not CONTROL:
         until(lambda: cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice", *cluster.network.proxy("force")).worked, 1)
-    far.ask("create_items", **hall)
+    far.ask("create_items", **request)
     cluster.heal()
     sync(near, far)
+    return near, far
+
+
+@mark.fixed("two-keepers")
+def test_no_seat_sells_twice_after_both_sides_of_a_forced_root_have_created_its_item() -> None:
+    near, far = create_on_both_sides_of_a_force({"item": "hall", "seats": [["1A", "1B"]]}, seat("1A", "hall", scope="tour"))
     expect(not sells(far, "1A"), "a seat is sold again, although every server has its sale")
     expect(not (sells(near, "1B") and sells(far, "1B")), "a seat is sold twice while all servers are in touch")
+
+
+@mark.fixed("two-deals")
+def test_no_unit_is_dealt_to_two_sites_after_both_sides_of_a_forced_root_have_created_its_item() -> None:
+    shirts = line("shirt", scope="tour") | {"count": 100}
+    tills = create_on_both_sides_of_a_force({"item": "shirt", "count": 1000}, shirts)
+    answers = [result(till.offer(number, shirts)) for number in range(8) for till in tills]
+    expect(answers.count("confirmed") <= 9, f"{100 + 100 * answers.count('confirmed')} of 1,000 shirts are sold")

@@ -71,7 +71,7 @@ def test_all_of_an_item_that_is_created_while_a_site_is_silent_sells() -> None:
     sell_all_of_a_new_item_without("south")
 
 
-@mark.bug("weekend-5-keeper")
+@mark.fixed("weekend-5-keeper")
 def test_all_of_an_item_that_is_created_while_a_stock_scope_is_silent_sells() -> None:
     sell_all_of_a_new_item_without("depot")
 

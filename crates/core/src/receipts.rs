@@ -79,7 +79,7 @@ pub fn list(names: &[impl ToString]) -> String {
 impl Shortfall {
     /// What an operator can do about any of them.
     pub const REMEDY: &str = "Try again once they are in touch. If one is gone for good, start it with an empty disk, or \
-        `seamline cluster replace` it and then `shut-out` it";
+        `seamline cluster replace` it and then `shut-out` it. If a whole region is, use `seamline cluster give-up-region`";
 }
 
 #[cfg(test)]

@@ -157,9 +157,12 @@ impl Draft<'_> {
     }
 
     /// The calls for an item's units to which sites have yet to reply. Each is the decision that made it, and the most
-    /// units that its site could give back.
+    /// units that its site could give back. A dark site's is left out.
     pub fn unanswered_calls(&mut self, name: &str) -> Vec<(u64, u64)> {
-        let slices = self.item(name).into_iter().flat_map(|item| item.deal.changed.values());
+        let dark =
+            if fail_point!("customer-waits-for-a-dark-site") { Vec::new() } else { self.book.dark.clone() };
+        let slices = self.item(name).into_iter().flat_map(|item| &item.deal.changed);
+        let slices = slices.filter(|(site, _)| !dark.contains(site)).map(|(_, slice)| slice);
         let called = slices.filter(|slice| slice.call.mode != Mode::Lend && !slice.has_reply());
         called.map(|slice| (slice.call.sequence, slice.count())).collect()
     }

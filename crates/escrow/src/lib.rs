@@ -20,6 +20,7 @@ mod claims;
 mod dealing;
 mod debts;
 mod decrees;
+mod detours;
 #[cfg(test)]
 mod forced_tests;
 mod frozen;

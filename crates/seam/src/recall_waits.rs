@@ -7,8 +7,8 @@
 //!
 //! Sites are servers, and each replies to a call without waiting for any device. So a customer or a hold that their replies
 //! could serve waits for them for as long as it has time, and the recall lasts that long: a large order is not refused while
-//! the sites have plenty. Two bounds keep a dead site from holding up a crowd. Nobody begins to wait for a site that has
-//! kept others waiting for [`SITE_PATIENCE`], and no more claims wait than there could be units for.
+//! the sites have plenty. Two bounds keep a dead site from holding up a crowd. Nobody begins to wait for a site that is
+//! [dark](super::reach::dark) or has kept others waiting for [`SITE_PATIENCE`], and no more claims wait than there could be units for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -158,16 +158,21 @@ fn with_sieges(plan: Plan, dice: &mut Dice) -> Plan {
     plan
 }
 
-/// Mostly three regions, each with a site. Half of the runs have logs so small that the floor passes a region.
+/// Mostly three regions, each with a site, and some with a stock scope. Half of the runs have logs so small that the floor passes a region.
 fn with_regions(plan: Plan, dice: &mut Dice) -> Plan {
     let mut plan = if dice.percent(75) { plan.in_three_regions() } else { plan.in_two_regions() };
     let scopes = Vec::from_iter(plan.topology.scopes.keys().copied());
     for stock in &mut plan.stock {
         stock.scope = dice.pick(&scopes).filter(|_| dice.percent(30)).unwrap_or(stock.scope);
     }
-    if dice.percent(50) {
+    if dice.percent(70) {
         plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
         plan.actions.extend(Action::LIMITED.into_iter().chain([Action::Sell; 4]));
+        let sites = dice.shuffled(plan.topology.sites());
+        for (name, site) in STOCK_SCOPES[..dice.within(0..STOCK_SCOPES.len())].iter().zip(sites) {
+            plan.topology.scopes.insert(scope(name), plan.topology.scopes[&site].clone());
+            plan.topology.stock_scopes.insert(scope(name));
+        }
     }
     plan.faults = dice.shuffled(plan.faults).into_iter().take(dice.one_of([0, 3, 12])).collect();
     plan.faults.extend(Eclipse::ALL.map(Fault::Eclipse));

@@ -209,6 +209,7 @@ fn devices_get_receipts_while_their_region_is_down_and_none_is_lost() {
     let paths = [
         "region: a far host gave a receipt",
         "region: a till died with its groups parked",
+        "region: an item was created",
         "fault: a region flaps",
     ];
     assert_theme(Theme::Regions, 24, &paths);

@@ -44,6 +44,7 @@
 //! | `$unproven/$right/<grant>` | the item | a server | a count, above zero if that right is from before a restore, and was sold from with no proof |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
+//! | `$detour/<item>` | the root | the seam | the keeper and the sites of an item that is to pass over silent scopes, until it is created. Since format 36. |
 //! | `$relisted/<item>` | the root | the seam | true, once the item's keeper may have deleted it, and so must judge its creation |
 //! | `$unlimited/<item>` | the item | the seam | true, once the name is [an unlimited item's](StockChange::MakeUnlimited) |
 //! | `$unreplaced/<incarnation>/<item>` | the item | the seam | the number of its first lost unit, if it was first added to after that restore at format 35 or later |

@@ -122,6 +122,10 @@ impl<Client> Requests<Client> {
         self.leader == Some((server, reign))
     }
 
+    pub fn matching(&self, test: impl Fn(&Request) -> bool) -> Vec<RequestNumber> {
+        self.pending.iter().filter(|(_, pending)| test(&pending.request)).map(|(&number, _)| number).collect()
+    }
+
     /// The requests that are past their deadlines.
     pub fn expired(&self, now: Moment) -> Vec<RequestNumber> {
         let expired = self.pending.iter().filter(|(_, pending)| pending.time_left(now).is_zero());

@@ -2,9 +2,9 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, devices, disks,
-    far_hosts, giving_up, goodput, hints, last_copies, last_units, latecomers, leads, leases, legacies,
-    lost_cuts, lost_regions, orders, outboxes, outsiders, patience, pieces, plenty, pruning, rates,
+    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, dark_keepers, devices,
+    disks, far_hosts, giving_up, goodput, hints, last_copies, last_units, latecomers, leads, leases,
+    legacies, lost_cuts, lost_regions, orders, outboxes, outsiders, patience, pieces, plenty, pruning, rates,
     rebuilding, recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills, starved_leaders,
     thin_links, turns, voters,
 };
@@ -30,6 +30,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("salvage-ignores-the-far-host", far_hosts::a_stand_in_does_not_replace_a_parked_group, &[Durability]),
     // Logs are pruned past a scope's hosts only when two far hosts have it.
     Guard::scene("prunes-to-one-far-host", far_hosts::logs_are_not_pruned_past_a_region_that_has_one_far_copy, &[Durability, Progress]),
+    // A customer's claim on a stock scope that is down gets a final answer.
+    Guard::scene("dark-keeper-leaves-sales-pending", dark_keepers::a_dark_keepers_item_is_refused_at_once_and_offered_again_at_its_return, &[Progress]),
+    // And waits for no slice of a site that is down.
+    Guard::scene("customer-waits-for-a-dark-site", dark_keepers::no_customer_waits_for_the_slice_of_a_dark_site, &[Progress]),
+    // An item passes over a silent scope only once most members know that it will.
+    Guard::scene("item-outruns-its-detour", dark_keepers::no_item_takes_a_detour_that_a_force_can_miss, &[NoOversell]),
+    // And not at all if another epoch of the root may be deciding.
+    Guard::scene("rival-makes-detours", dark_keepers::both_sides_of_a_forced_root_give_an_item_one_keeper_and_one_deal, &[NoOversell]),
     // While a region is being given up, a far host has a device start over that has seen a cut which is lost.
     Guard::scene("lost-regions-receipts-are-not-asked-for", giving_up::a_till_that_is_heard_has_parked_all_that_its_region_lost, &[Durability]),
 
