@@ -128,6 +128,7 @@
 - [The restart rule](restart-rule.md)
 - [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
 - [Retiring rights](retiring-rights.md)
+- [Rights that last for one run](rights-for-one-run.md)
 - [A device's journal as rings of self-checking sectors](rings.md)
 - [Rights that prove themselves](sealed-rights.md)
 - [Seals that outlive their server's shut-out](sealing-keys.md)
@@ -180,6 +181,7 @@
 - [Vouching for a disk](vouching.md)
 - [Waiting for another server's answer](waiting-for-an-answer.md)
 - [Waking only for what a customer waits for](waking.md)
+- [WebSockets for browsers](websockets-for-browsers.md)
 - [What a gate costs](what-a-gate-costs.md)
 - [What a gate remembers after a restore](what-a-gate-remembers.md)
 - [What a vouch can check](what-a-vouch-can-check.md)

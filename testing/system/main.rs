@@ -63,6 +63,7 @@ mod new_scopes;
 mod newer_app;
 mod off_sale;
 mod on_site;
+mod one_run;
 mod operator_library;
 mod outputs;
 mod overlapping_calls;

@@ -210,6 +210,9 @@ enum Command {
         /// Also what a discarded device has spent that no order names, as the alarm `Stock Without Order` reports
         #[arg(long)]
         unordered: bool,
+        /// Only what is stranded by its earlier runs, as in a browser that was killed. It must be online, and need not be revoked
+        #[arg(long, conflicts_with = "unordered")]
+        earlier_runs: bool,
     },
     /// Set how long a device may stay away before its certificate expires. At first, 548 days
     CertificateLife {
@@ -274,7 +277,10 @@ fn change(command: Command) -> Change {
         Command::Discard { device, accept_losing_edits: it } => {
             Devices(DeviceChange::Discard(device, LoseEdits(it)))
         }
-        Command::Release { device, accept_selling_twice: it, unordered } => {
+        Command::Release { device, accept_selling_twice: it, earlier_runs: true, .. } => {
+            Devices(DeviceChange::ReleaseEarlierRuns(device, SellTwice(it)))
+        }
+        Command::Release { device, accept_selling_twice: it, unordered, .. } => {
             Devices(DeviceChange::Release(device, SellTwice(it), unordered))
         }
         Command::CertificateLife { seconds } => {

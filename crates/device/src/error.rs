@@ -49,7 +49,7 @@ pub enum Error {
     #[error("there is no reservation {0:?}: it has expired or ended, or was never made on this device")]
     NoReservation(String),
     #[error(
-        "the reservation {0:?} is lost, since the device or its cluster was restored, and so gave up its rights. \
+        "the reservation {0:?} is lost, since the device gave up its rights: it or its cluster was restored, or they last for one run. \
          If it may have been confirmed before that, look for its sale"
     )]
     ReservationLost(String),

@@ -361,11 +361,15 @@ impl<'a> Operator<'a> {
         Ok(false)
     }
 
-    /// Has all of a revoked device's rights handed back.
-    pub async fn until_released(&mut self, home: Scope, device: DeviceId) -> Result<()> {
+    /// Repeats a call that releases rights, from where each answer says, until all are handed back.
+    pub async fn until_released(
+        &mut self,
+        home: Scope,
+        call: impl Fn(Option<String>) -> DeviceCall,
+    ) -> Result<()> {
         let mut after = None;
         loop {
-            match self.tell_home(home, DeviceCall::Release(device, after.clone())).await? {
+            match self.tell_home(home, call(after.clone())).await? {
                 DeviceAnswer::Release(Progress::Agreed, _) => return Ok(()),
                 DeviceAnswer::Release(_, next) if next != after => after = next,
                 _ => sleep(POLL_INTERVAL).await,

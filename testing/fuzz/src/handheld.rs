@@ -33,6 +33,7 @@ impl Handheld {
             seed,
             unix_time: Duration::ZERO,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
+            tenure: Default::default(),
         };
         let mut replica = Replica::open(now, MemoryStorage::new(storage.contents(), storage), setup)?;
         replica.watch(Shape::new(home(), ""), Duration::ZERO)?;

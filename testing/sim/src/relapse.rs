@@ -16,6 +16,9 @@ pub(crate) fn relapse(world: &mut World) -> Verdict {
     let devices = world.dice.shuffled(world.running_devices());
     let item = world.plan.stock.iter().position(|stock| !stock.is_seated);
     let (&[till, refunder, ..], Some(item)) = (&devices[..], item) else { return Ok(()) };
+    if world.handhelds[till].tenure != seamline_device::Tenure::Lasting {
+        return Ok(());
+    }
     tracing::warn!(till, "relapse");
     world.with_app(till, |app| app.replenish(item))?;
     heal(world)?;

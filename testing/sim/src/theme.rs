@@ -62,10 +62,12 @@ pub enum Theme {
     Thin,
     /// Whole regions are down, cut off or flapping, and their devices park at far hosts. Its script is `darkness`.
     Regions,
+    /// Most devices' rights end with the run. They are often killed, and their copies run beside them.
+    Browsers,
 }
 
 impl Theme {
-    const ALL: [Self; 22] = [
+    const ALL: [Self; 23] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -88,6 +90,7 @@ impl Theme {
         Self::Parting,
         Self::Thin,
         Self::Regions,
+        Self::Browsers,
     ];
 
     /// The first of its seeds.
@@ -125,6 +128,7 @@ impl Theme {
             Self::Parting => plan = for_parting(plan, dice),
             Self::Thin => plan = widened(plan, dice),
             Self::Regions => plan = with_regions(plan, dice),
+            Self::Browsers => plan = for_browsers(plan, dice),
         }
         plan
     }
@@ -187,6 +191,15 @@ fn with_regions(plan: Plan, dice: &mut Dice) -> Plan {
         plan.tuning.log_bytes_max = dice.scale(4096..=32_768);
     }
     Plan { famine: None, ..plan }
+}
+
+fn for_browsers(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = widened(plan, dice);
+    plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
+    plan.actions.extend(Action::LIMITED.into_iter().chain([Action::Sell, Action::StockUp].repeat(2)));
+    plan.faults
+        .extend([Fault::DeviceCopied, Fault::DeviceKilled, Fault::Offline].repeat(plan.faults.len() / 4 + 1));
+    plan
 }
 
 /// Five regions of three. The scopes stay where they were.

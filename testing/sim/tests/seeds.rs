@@ -214,3 +214,8 @@ fn devices_get_receipts_while_their_region_is_down_and_none_is_lost() {
     ];
     assert_theme(Theme::Regions, 24, &paths);
 }
+
+#[test]
+fn copies_of_a_device_whose_rights_end_with_the_run_sell_nothing_twice() {
+    assert_theme(Theme::Browsers, 40, &["fault: device copied", "sale: made offline"]);
+}

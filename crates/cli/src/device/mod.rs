@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use seamline_api::dialogue::Dialogue;
-use seamline_device::{Device, Options, Proxy, Token};
+use seamline_device::{Device, Options, Proxy, Tenure, Token};
 use seamline_operator::import;
 use tokio::runtime;
 use tokio::task::{LocalSet, spawn_local};
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Speak JSON lines, for a program
     #[arg(long)]
     json: bool,
+    /// How long its rights last: lasting, one-run if its disk may be copied unnoticed, or per-sale if its disk may vanish
+    #[arg(long, default_value = "lasting")]
+    tenure: Tenure,
     #[command(flatten)]
     post: prompt::Post,
 }
@@ -80,8 +83,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     outcome
 }
 
-async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
-    let device = Device::open(opening.options()).await?;
+async fn serve(Arguments { opening, json, tenure, post }: Arguments) -> Result<()> {
+    let device = Device::open(Options { tenure, ..opening.options() }).await?;
     let stop = stop_signal()?;
     let (output, writing) = stdio::open_output(json);
     let mut writing = spawn_local(writing);

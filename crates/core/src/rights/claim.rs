@@ -158,7 +158,10 @@ pub enum Refusal {
     UnknownSeat,
     #[error("this device's role may not sell that item")]
     NotAllowed,
-    #[error("this device would hold more than it is allowed: hand some back")]
+    #[error(
+        "this device would hold more than it is allowed: hand some back. If its earlier runs hold them, ask an operator for \
+        `seamline cluster release DEVICE --earlier-runs`"
+    )]
     HoldsTooMany,
     #[error("the units could be had, but the pending transaction's edits could not be written")]
     Unwritable,

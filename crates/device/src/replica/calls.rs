@@ -21,7 +21,7 @@ use crate::uplink::MESSAGE_BYTES_MAX;
 use crate::wallet::{self, EditLists, Unsearchable};
 use crate::{
     BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
-    QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Transaction, View,
+    QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Tenure, Transaction, View,
 };
 
 /// A transaction that has been written. It is not shown, and nobody may be told of it, until it is saved.
@@ -65,6 +65,11 @@ impl<S: Storage> Replica<S> {
     /// Whose rights it spends.
     pub fn holder(&self) -> HolderId {
         self.wallet.holder().id
+    }
+
+    /// How long its rights last, under its role as this run began.
+    pub fn tenure(&self) -> Tenure {
+        self.wallet.tenure()
     }
 
     /// The writer of this run's groups.
@@ -578,6 +583,17 @@ impl<S: Storage> Replica<S> {
         let committed = self.append_all(now, groups)?;
         self.wallet.cancel_claims(now, &self.topology);
         Ok(committed)
+    }
+
+    /// Ends every reservation and the shift, if no later run could use the rights. Returns the last group that it took.
+    pub fn end_tenure(&mut self, now: Moment) -> Result<Option<Committed<()>>, Error> {
+        if !self.wallet.would_strand() || fail_point!("one-run-rights-stay-at-a-close") {
+            return Ok(None);
+        }
+        for reservation in self.reservations(now) {
+            self.cancel_reservation(now, &reservation.name)?;
+        }
+        self.end_shift(now).map(Some)
     }
 
     /// How often this run has handed back a need's item, alone or at the end of a shift.

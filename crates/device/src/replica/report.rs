@@ -15,8 +15,8 @@ use seamline_core::rights::{StockChange, StockRequest};
 use seamline_core::roll::{Blanks, Enrolments, Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest};
 
 use super::Replica;
-use crate::Error;
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::{Error, Tenure};
 
 /// A census fails while two servers are out of touch, and each try takes seconds.
 const HEALING_INTERVAL: Duration = Duration::from_secs(30);
@@ -78,6 +78,10 @@ impl<S: Storage> Replica<S> {
     }
 
     fn memory(&self) -> Result<Memory, Error> {
+        // A copy may be running beside it, with groups that no cut makes up for.
+        if self.tenure() != Tenure::Lasting {
+            return Ok(Memory::Broken);
+        }
         if !self.may_have_forgotten_groups()? {
             return Ok(Memory::Whole);
         }
@@ -87,7 +91,8 @@ impl<S: Storage> Replica<S> {
     /// Call it once the run has begun.
     pub(super) fn begin_healing(&mut self, now: Moment) -> Result<(), Error> {
         let Blanks { before_update, earlier_requests, .. } = self.blanks()?;
-        let is_broken = [self.memory()?, before_update, earlier_requests].contains(&Memory::Broken);
+        let is_broken = [before_update, earlier_requests].contains(&Memory::Broken)
+            || (self.memory()? == Memory::Broken && self.tenure() == Tenure::Lasting);
         self.healing.ask_at = is_broken.then_some(now);
         Ok(())
     }

@@ -71,7 +71,7 @@ impl Restores {
 }
 
 impl<S: Storage> Replica<S> {
-    /// Whether the database has ever been restored or salvaged. If so, the device may have made groups that it has forgotten.
+    /// Whether the database has ever been restored or salvaged, or could have been copied unnoticed. If so, the device may have made groups that it has forgotten.
     pub fn may_have_forgotten_groups(&self) -> Result<bool, Error> {
         Ok(self.io.storage().get(&Table::Gap.key())?.is_some())
     }
@@ -90,7 +90,10 @@ impl<S: Storage> Replica<S> {
     pub(super) fn begin_run(&mut self, stored_epoch: Option<HolderEpoch>) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
         self.outbox.epoch().store(&mut batch);
-        if stored_epoch.is_some_and(|stored| self.outbox.epoch().has_found_copy(stored)) {
+        let inherits = self.tenure().inherits(self.io.storage())?;
+        self.tenure().store(&mut batch);
+        let may_be_a_copy = |stored| !inherits || self.outbox.epoch().has_found_copy(stored);
+        if stored_epoch.is_some_and(may_be_a_copy) {
             batch.put(Table::Gap.key(), &true);
             batch.delete(Table::Healed.key());
         }

@@ -10,7 +10,7 @@ use seamline_platform::timer::timeout;
 use super::{Commit, Device};
 use crate::{
     BasketId, Committed, Entry, Error, Expect, Forecast, Holding, Need, Pending, Read, Refusal, Refused,
-    Replica, Shortage, Signal, Spends, Transaction,
+    Replica, Shortage, Signal, Spends, Tenure, Transaction,
 };
 
 /// Long enough for a seam to elect a new leader, or for the device to find another server.
@@ -339,8 +339,21 @@ impl Device {
         Ok(self.saved(self.shared().call(Replica::end_shift)).await?.ending_shift())
     }
 
+    /// How long its rights last, under its role as this run began.
+    pub fn tenure(&self) -> Result<Tenure, Error> {
+        self.shared().look(|replica| Ok(replica.tenure()))
+    }
+
+    /// Hands back what would otherwise be stranded, and waits for the receipt if there is a server. Offline, a later run uploads that.
+    pub(super) async fn hand_back_at_close(&self) -> Result<(), Error> {
+        let Some(committed) = self.shared().call(Replica::end_tenure)? else {
+            return self.hand_back_unasked().await;
+        };
+        if self.is_offline()? { Ok(()) } else { self.track(committed).ending_shift().received().await }
+    }
+
     /// Hands back what the app never asked for, if a server is there to take it, and waits for the receipt.
-    pub(super) async fn hand_back_unasked(&self) -> Result<(), Error> {
+    async fn hand_back_unasked(&self) -> Result<(), Error> {
         let status = self.status()?;
         if status.server.is_none() || status.barred.is_some() {
             return Ok(());

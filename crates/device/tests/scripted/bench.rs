@@ -78,6 +78,8 @@ pub struct Bench {
     pub events: Vec<Event>,
     /// While this is set, a sync waits in `held_sync` for the test to end it.
     pub holds_syncs: bool,
+    /// Of the next run.
+    pub tenure: Tenure,
     pub held_sync: Option<Option<Witness>>,
     /// While this is set, the app asks for every row at every poll, so each cut with news is synced at once.
     pub is_eager: bool,
@@ -124,6 +126,7 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
         seed,
         unix_time: now.0,
         tidy_step_rows: Setup::TIDY_STEP_ROWS,
+        tenure: Default::default(),
     }
 }
 
@@ -167,6 +170,7 @@ impl Bench {
             is_eager: true,
             syncing: Records::new(),
             runs: 0,
+            tenure: Tenure::Lasting,
             uploaded_runs: BTreeMap::new(),
             grants: 0,
         };
@@ -185,7 +189,8 @@ impl Bench {
     /// Kills the process, and opens the device again.
     pub fn restart(&mut self) {
         self.runs += 1;
-        let setup = setup(7, self.runs, self.disk.0.borrow().witness, self.now);
+        let setup =
+            Setup { tenure: self.tenure, ..setup(7, self.runs, self.disk.0.borrow().witness, self.now) };
         self.replica = Replica::open(self.now, self.disk.open(), setup).unwrap();
         (self.dialled, self.closed, self.sent, self.held_sync) = Default::default();
         self.poll();

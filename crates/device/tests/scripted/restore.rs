@@ -132,3 +132,31 @@ fn a_sale_that_the_view_has_shown_outlasts_a_power_cut() {
     let is_sold_again = bench.sell("cap", 10).is_ok();
     assert!(!(was_shown && is_sold_again), "a unit whose sale was shown is sold again");
 }
+
+#[test]
+fn a_run_whose_rights_end_with_it_is_a_new_holder_that_may_be_a_copy_but_is_not_restored() {
+    let mut bench = stocked();
+    bench.sell("cap", 1).unwrap();
+    let (holder, outbox) = (bench.replica.holder(), bench.uploads());
+    assert_eq!(bench.replica.may_have_forgotten_groups(), Ok(false));
+    bench.tenure = Tenure::OneRun;
+    bench.restart();
+    assert_ne!(bench.replica.holder(), holder);
+    assert!(!bench.replica.status(bench.now).restored);
+    assert_eq!(bench.replica.may_have_forgotten_groups(), Ok(true));
+    bench.connect();
+    assert_eq!(bench.replica.end_tenure(bench.now), Ok(None));
+    assert_eq!((bench.uploads(), bench.replica.holdings()), (outbox, Vec::new()));
+}
+
+#[test]
+fn the_first_lasting_run_inherits_nothing_from_one_that_may_have_been_copied() {
+    let mut bench = Bench::online();
+    let mut holders = Vec::new();
+    for tenure in [Tenure::OneRun, Tenure::Lasting, Tenure::Lasting] {
+        bench.tenure = tenure;
+        bench.restart();
+        holders.push(bench.replica.holder());
+    }
+    assert!(holders[0] != holders[1] && holders[1] == holders[2]);
+}

@@ -82,6 +82,8 @@ pub enum DeviceChange {
     Discard(String, LoseEdits),
     /// Put what it holds back on sale. With `true`, also what it has spent with no order.
     Release(String, SellTwice, bool),
+    /// Put what its earlier runs hold back on sale, and leave the connected run alone.
+    ReleaseEarlierRuns(String, SellTwice),
     /// Set how long a device may stay away.
     CertificateLife(Duration),
 }

@@ -39,6 +39,12 @@ pub async fn order_for(command: DeviceChange, operator: &mut Operator<'_>) -> Re
                 .await
                 .map(|()| None);
         }
+        DeviceChange::ReleaseEarlierRuns(device, SellTwice(accept_selling_twice)) => {
+            let (device, homes) = find(operator, &device).await?;
+            return super::earlier_runs::release(operator, device, &homes, accept_selling_twice)
+                .await
+                .map(|()| None);
+        }
         DeviceChange::SetRoles(file) => AccessOrder::SetRoles(read_roles(&file)?),
         DeviceChange::Revoke(device, RefuseTickets(accept_refusing_tickets)) => {
             let device = match find(operator, &device).await {

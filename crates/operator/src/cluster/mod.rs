@@ -8,6 +8,7 @@ mod alarms;
 mod change;
 mod devices;
 mod disks;
+mod earlier_runs;
 mod erasure;
 mod finalize;
 mod on_site;

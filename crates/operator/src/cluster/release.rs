@@ -71,7 +71,7 @@ pub async fn run(
         bail!(WARNING);
     }
     for home in homes {
-        operator.until_released(home, device).await?;
+        operator.until_released(home, |after| DeviceCall::Release(device, after)).await?;
     }
     refund(operator, &console, unordered).await?;
     say!(operator, "Released {total} units.");

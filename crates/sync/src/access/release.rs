@@ -17,7 +17,7 @@ use std::ops::ControlFlow;
 
 use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::rights::{Grant, Return, Right};
-use seamline_core::{DeviceId, Edit, Identity, Op, Scope, Units, codec};
+use seamline_core::{DeviceId, Edit, HolderId, Identity, Op, Scope, Units, codec};
 use seamline_store::disk::Result;
 use seamline_store::{State, may_be_lost};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,31 @@ pub struct Unsold {
     pub count: u64,
 }
 
+/// What a host knows of one device's holders. It has a new one after a restore, and in a browser at each run.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holders {
+    /// What each has on one page of the device's rights.
+    pub unsold: Vec<(HolderId, Unsold)>,
+    /// Where that page ends, if another may follow.
+    pub next: Option<String>,
+    /// Those with a session at this host, each with whether the host has all that it carries of earlier runs.
+    pub connected: Vec<(HolderId, bool)>,
+}
+
+/// The sessions add [`Holders::connected`].
+pub(super) fn holders(
+    home: Scope,
+    device: DeviceId,
+    after: Option<&str>,
+    current: &Current,
+) -> Result<DeviceAnswer> {
+    let Page { rights, next } = unsold_rights(home, (device, None), after, current)?;
+    let unsold = rights.into_iter().map(|(Grant { holder, scope, item, .. }, units)| {
+        (holder, Unsold { scope, item, count: units.len() })
+    });
+    Ok(DeviceAnswer::Holders(Holders { unsold: unsold.collect(), next, connected: Vec::new() }))
+}
+
 pub(super) fn unsold(
     home: Scope,
     device: DeviceId,
@@ -47,7 +72,7 @@ pub(super) fn unsold(
     current: &Current,
 ) -> Result<DeviceAnswer> {
     let (mut counts, Page { rights, next }) =
-        (BTreeMap::<_, u64>::new(), unsold_rights(home, device, after, current)?);
+        (BTreeMap::<_, u64>::new(), unsold_rights(home, (device, None), after, current)?);
     for (Grant { scope, item, .. }, units) in rights {
         *counts.entry((scope, item)).or_default() += units.len();
     }
@@ -80,11 +105,23 @@ pub(super) fn release(
         }
         Some(Ruling::Discarded) => {}
     }
+    hand_back(home, (device, None), after, hearing, clerk, current)
+}
+
+/// The same with no regard to the device's standing, for all its holders or for one.
+pub(super) fn hand_back(
+    home: Scope,
+    whose @ (device, _): (DeviceId, Option<HolderId>),
+    after: Option<String>,
+    hearing: Hearing,
+    clerk: &mut Clerk,
+    current: &Current,
+) -> Result<DeviceAnswer> {
     if clerk.is_releasing(current.state)? {
         return Ok(DeviceAnswer::Release(Progress::Submitted, after));
     }
     let (mut edits, mut bytes) = (Vec::new(), 0);
-    let Page { rights, next } = unsold_rights(home, device, after.as_deref(), current)?;
+    let Page { rights, next } = unsold_rights(home, whose, after.as_deref(), current)?;
     for (grant, units) in rights {
         let (key, returned) = (grant.right_key(), Return::new(grant, units, true));
         let pair = [returned.release_edit(), Edit { scope: home, key, op: Op::Add(1) }];
@@ -162,10 +199,16 @@ struct Page {
     next: Option<String>,
 }
 
-/// Of all of a device's lives, but for the rights whose units a restore has frozen.
-fn unsold_rights(home: Scope, device: DeviceId, after: Option<&str>, current: &Current) -> Result<Page> {
+/// Of all of a device's lives or of one, but for the rights whose units a restore has frozen.
+fn unsold_rights(
+    home: Scope,
+    (device, holder): (DeviceId, Option<HolderId>),
+    after: Option<&str>,
+    current: &Current,
+) -> Result<Page> {
     let (mut page, read_bytes) = (Page::default(), current.state.meter.start());
-    current.state.scan(home, &Right::prefix_of_device(device), after, |stored| {
+    let prefix = holder.map_or_else(|| Right::prefix_of_device(device), Right::prefix);
+    current.state.scan(home, &prefix, after, |stored| {
         if let Some((right, left)) = Right::from_row(&stored.decode()?)
             && right.device == device
             && !left.is_empty()

@@ -118,6 +118,16 @@ impl LateGroups {
         self.finished == self.runs.len()
     }
 
+    /// Whether the late groups are merged, and the last group of each other run that has ended.
+    pub fn has_ended_runs(&self, home: Scope, state: &State) -> Result<bool> {
+        for run in self.timely.iter().filter(|run| (2..u64::MAX).contains(&run.end)) {
+            if !state.is_merged(home, Dot { writer: run.writer, sequence: run.end - 1 })? {
+                return Ok(false);
+            }
+        }
+        Ok(self.are_all_merged())
+    }
+
     pub fn has_run(&self, writer: WriterId) -> bool {
         self.runs[self.finished..].iter().any(|(late, _)| *late == writer)
     }

@@ -4,9 +4,9 @@ use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, dark_keepers, devices,
     disks, far_hosts, giving_up, goodput, hints, last_copies, last_units, latecomers, leads, leases,
-    legacies, lost_cuts, lost_regions, orders, outboxes, outsiders, patience, pieces, plenty, pruning, rates,
-    rebuilding, recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills, starved_leaders,
-    thin_links, turns, voters,
+    legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders, patience, pieces, plenty,
+    pruning, rates, rebuilding, recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills,
+    starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -278,6 +278,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("run-id-from-disk", General, &[Durability]),
     // A database that is behind its witness gives up its rights.
     Guard::scene("witness-ignored", barred_tills::a_till_that_is_restored_from_before_a_sale_does_not_make_it_again, &[NoOversell]),
+    // Where a copy cannot be noticed, each run is a holder of its own.
+    Guard::scene("one-run-rights-are-inherited", one_run::a_copy_neither_sells_nor_hands_back_what_its_original_holds, &[NoOversell]),
+    // Such a run hands back all that it holds as it closes.
+    Guard::scene("one-run-rights-stay-at-a-close", one_run::what_a_run_holds_as_it_closes_offline_is_free_once_a_later_run_has_synced, &[NoLeak]),
     // A device shows its own group only once that is saved.
     Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Causality]),
     // And a cut only once a power cut cannot take it back.

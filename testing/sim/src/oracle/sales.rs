@@ -24,6 +24,8 @@ pub(crate) struct Sales {
     /// In the order in which they were committed.
     pub made: Vec<Sale>,
     pub stock: Vec<Stock>,
+    /// Whether two copies of one device have run at once.
+    pub has_copies: bool,
     pub forcings: Forcings,
     /// Double sales that will have to be excused, even if they are refunded by then.
     disputes: Vec<Dispute>,
@@ -242,8 +244,12 @@ impl Sales {
         }
         disputes.iter().try_for_each(|dispute| self.require_excuse(dispute, scopes))?;
         for (key, pending) in &self.pendings {
-            let mut again = pending.settlements.iter().filter(|settlement| is_real(settlement.dot)).skip(1);
-            let is_once = again.all(|settlement| settlement.by_restored && !settlement.is_sold);
+            let mut real = Vec::from_iter(pending.settlements.iter().filter(|it| is_real(it.dot)));
+            // A copy that runs beside its original may decline first.
+            if self.has_copies {
+                real.sort_by_key(|settlement| settlement.by_restored && !settlement.is_sold);
+            }
+            let is_once = real.iter().skip(1).all(|settlement| settlement.by_restored && !settlement.is_sold);
             Rule::OneOutcome.require(is_once, || format!("{key} was settled twice"))?;
 
             let kept = pending.settlements.iter().filter(|settlement| is_kept(settlement.dot));

@@ -56,6 +56,7 @@ impl Handheld {
             seed: Dice::new(self.identity.device.0 << 32 | self.starts as u64).number(),
             unix_time: Duration::ZERO,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
+            tenure: Default::default(),
         };
         let replica = Replica::open(network.now, OpenMap(self.disk.clone()).into_storage(), setup)?;
         transcript.name(replica.writer(), &self.identity.name, self.starts);

@@ -22,6 +22,7 @@ pub(crate) struct Memory {
     pub saved: Vec<Dot>,
     /// Every writer that the device has been, on any disk.
     pub writers: BTreeSet<WriterId>,
+    /// Whether a run has begun that may not confirm the pending sales of the one before.
     pub was_restored: bool,
     /// What was known after so many writes, oldest first.
     timeline: Vec<(u64, Knowledge)>,
@@ -63,9 +64,20 @@ impl Memory {
     }
 
     pub fn back_up(&mut self) {
+        self.backup = Some(self.snapshot());
+    }
+
+    pub fn copy(&self) -> Self {
+        let mut copy =
+            Self { writers: self.writers.clone(), backup: Some(self.snapshot()), ..Self::default() };
+        copy.restore();
+        copy
+    }
+
+    fn snapshot(&self) -> Backup {
         let mut disk = self.disk.borrow().clone();
         disk.sync();
-        self.backup = Some(Backup { disk, known: self.known.clone(), saved: self.saved.clone() });
+        Backup { disk, known: self.known.clone(), saved: self.saved.clone() }
     }
 
     pub fn restore(&mut self) {

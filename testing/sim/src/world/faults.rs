@@ -51,6 +51,8 @@ pub(crate) enum Fault {
     DeviceWiped,
     /// From an old database, with the witness left alone.
     DeviceRestored,
+    /// Its files are copied with their witness, and the copy runs beside it. Only where rights end with the run.
+    DeviceCopied,
     DeviceGone,
     /// A device's database is salvaged, with no record lost. Only in its theme.
     DeviceSalvaged,
@@ -345,6 +347,10 @@ impl World {
                 "fault: device wiped"
             }
             Fault::DeviceRestored => return self.restore(device, time / 4),
+            Fault::DeviceCopied if self.may_copy(device) => {
+                self.copy_device(device);
+                "fault: device copied"
+            }
             Fault::DeviceSalvaged => {
                 self.cut_device_power(device, time / 4);
                 self.handhelds[device].memory.salvage();
@@ -387,6 +393,14 @@ impl World {
         let backup = self.hosts[&server].backup.as_ref()?.copy();
         self.claim_casualty(server).then(|| self.replace_disk(server, backup, down_time))?;
         Some("fault: server rolled back")
+    }
+
+    /// A server keeps only a few connections of one device.
+    fn may_copy(&self, device: usize) -> bool {
+        let handheld = &self.handhelds[device];
+        handheld.tenure != seamline_device::Tenure::Lasting
+            && handheld.run.as_ref().is_some_and(|run| run.has_saved_all())
+            && self.handhelds.iter().filter(|other| other.identity == handheld.identity).count() < 3
     }
 
     /// Either backs a database up, or restores it.

@@ -103,7 +103,11 @@ impl World {
         let handheld = &self.handhelds[device];
         match missing.reason {
             Reason::Absent => Ok(handheld.is_gone || handheld.fate != Fate::InUse),
-            Reason::PutBack if !handheld.memory.was_restored => Err(untrue()),
+            Reason::PutBack
+                if !handheld.memory.was_restored && handheld.tenure == seamline_device::Tenure::Lasting =>
+            {
+                Err(untrue())
+            }
             Reason::OldLibrary | Reason::Unlisted => Err(untrue()),
             _ => Ok(true),
         }

@@ -28,8 +28,15 @@ fn with_an_edit(directory: &Path, unix_time: Duration) -> Shared {
         distrust: Default::default(),
     };
     let identity = Identity { device: DeviceId(1), name: "till".into(), home, role: Role::Member };
-    let setup =
-        Setup { identity, topology, witness, seed: 0, unix_time, tidy_step_rows: Setup::TIDY_STEP_ROWS };
+    let setup = Setup {
+        identity,
+        topology,
+        witness,
+        seed: 0,
+        unix_time,
+        tidy_step_rows: Setup::TIDY_STEP_ROWS,
+        tenure: Default::default(),
+    };
     let mut replica = Replica::open(Moment::default(), store, setup).unwrap();
     replica.commit(Moment::default(), |transaction| transaction.add(home, "visitors", 1)).unwrap();
     Shared::new(replica, Instant::now(), false, std::sync::Weak::new())

@@ -46,6 +46,7 @@ impl Client {
             seed: rand::random(),
             unix_time: SystemTime::UNIX_EPOCH.elapsed()?,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
+            tenure: Default::default(),
         };
         Ok(Self {
             replica: Replica::open(Moment::default(), MemoryStorage::default(), setup)?,
