@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use seamline_device::{
-    Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Transaction,
+    Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Tenure, Transaction,
 };
 use seamline_tickets::{Gate, Name, OrdersByCustomer, SaleName, Subject};
 use serde::Deserialize;
@@ -78,6 +78,8 @@ struct Opening {
     witness: Option<PathBuf>,
     proxy: Option<String>,
     nearby: Option<Nearby>,
+    #[serde(default)]
+    tenure: Tenure,
 }
 
 #[derive(Deserialize)]
@@ -242,6 +244,7 @@ impl Opening {
         let mut options = Options::new(self.directory);
         options.token = self.token.as_deref().map(parse).transpose()?;
         options.witness = self.witness;
+        options.tenure = self.tenure;
         options.proxy = self.proxy.as_deref().map(parse).transpose()?;
         Ok(match self.nearby {
             Some(Nearby::IsOn(true)) => options.nearby(),
