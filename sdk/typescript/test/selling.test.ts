@@ -120,7 +120,7 @@ test("a gate with no network admits by a signed code, and the takings agree", as
   assert.deepEqual((await till.codes(receipt.sale, PATIENT)).map(({ place }) => place), [1]);
   await device.sync(PATIENT);
   const own = await till.takings(day);
-  assert.deepEqual(own.takings, [{ till: "box", ...drawer, payments: 2, taken: 3000, paid_out: 1500, total: 1500 }]);
+  assert.deepEqual(own.takings, [{ till: "box", ...drawer, payments: 2, taken: 3000, paid_out: 1500, total: 1500, tips: 0, drawer: 1500 }]);
   assert.deepEqual(await till.takings(day, { site: "north", ...PATIENT }), own);
 });
 
