@@ -44,3 +44,16 @@ We first had `takings` fail whenever payments with no currency were beside named
 ## Archives
 
 A total in the ledger now keeps the breakdown. Totals are numbered as format 35 numbers them, and get further keys only for a second currency, a correction or over 16 rates. So either release can finish the other's archive of a day that has none of those.
+
+## Costs
+
+These are from a busy machine, with three servers on it and a build at `opt-level` 1, so they show only proportions. A full sale has two discounts, tax, two tenders, a tip and a currency. Each time is a median of 40 to 100 sales, one after another.
+
+| interface | plain; full, 2 lines | plain; full, 256 lines |
+| --- | --- | --- |
+| JSON lines, three runs | 2.1–3.9; 1.9–5.3 ms | 14–19; 23–25 ms |
+| gateway, three runs | 10.6–11.4; 10.5–10.9 ms | 16–24; 22–27 ms |
+| TypeScript | 1.3; 1.3 ms | 26; 33 ms |
+| Python | 3.5; 3.2 ms | 40; 54 ms |
+
+A plain sale took a till 280–299 µs of CPU, against 234–256 before. Other changes to the device are in that. By callgrind, looking up the site's currency is 2.8% of a plain sale's instructions, and its whole answer in JSON 3.5%. A correction takes 2–4 ms. A site's takings of 20,000 full sales take 44–69 ms at first, and of plain ones 26–43.

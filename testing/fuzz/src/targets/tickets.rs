@@ -81,6 +81,7 @@ fn read_books(entries: &[Entry]) {
         entry.key.parse::<SaleName>().ok();
     }
     for order in Order::read_all(entries).flatten() {
+        let _ = (order.charges(), order.worth());
         for line in order.valid_lines() {
             let _ = (
                 line.detail.item(),
