@@ -160,6 +160,7 @@
 - [Reports that do not pay for history](summaries.md)
 - [A device syncs only for a reason](syncing-for-a-reason.md)
 - [The path of a claim](the-path-of-a-claim.md)
+- [The stream in pages, and a follower for PostgreSQL](the-stream-in-pages.md)
 - [Three answers, given at once](three-answers.md)
 - [An audit of the tickets against the rights](ticket-audit.md)
 - [Races between refunds, upgrades and scans](ticket-races.md)

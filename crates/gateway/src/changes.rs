@@ -19,22 +19,25 @@ use futures::Stream;
 use futures::stream::try_unfold;
 use rusqlite::Connection;
 use seamline_api::show;
-use seamline_device::{Device, Entry, LiveQuery, Shape};
+use seamline_device::{Device, Entry, LiveQuery, Part, Shape};
 use seamline_tickets::archive::{day_of_sales, marker_of_day};
 use seamline_tickets::{Books, Parts, Roster, SaleName, Sample};
 use serde::Deserialize;
+use serde_json::json;
 use tokio::sync::{Mutex, OwnedMutexGuard, RwLock, mpsc, oneshot, watch};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::Gateway;
-use super::feed::{Feed, Position};
+use super::feed::Feed;
 use super::problem::Problem;
-use super::snapshot::Snapshot;
+use super::snapshot::{Page, Progress, Snapshot};
 
 const STREAMS_MAX: usize = 32;
 /// A new stream that is further behind than so many rows waits for its turn, as one that takes a reset does.
 const NEAR_ROWS_MAX: i64 = 10_000;
+/// Of rows as the feed keeps them. That is some 500 sales, and 500 kB of JSON.
+const PAGE_BYTES: usize = 256 << 10;
 /// The feed's syncs share a disk with those of sales, so changes are gathered for this long.
 const RECORD_INTERVAL: Duration = Duration::from_millis(20);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,6 +85,8 @@ pub struct StreamQuery {
     #[serde(default)]
     of: Subject,
     after: Option<String>,
+    #[serde(default)]
+    pages: bool,
 }
 
 #[derive(Default, Clone, Copy, Deserialize)]
@@ -98,7 +103,8 @@ struct Follower {
     followed: Arc<[Shape]>,
     catch_up: CatchUp,
     subject: Subject,
-    position: Option<Position>,
+    is_paged: bool,
+    progress: Progress,
     has_begun: bool,
     reader: OwnedMutexGuard<Connection>,
 }
@@ -120,7 +126,7 @@ impl Changes {
         let (catch_up, catch_ups) = mpsc::channel(STREAMS_MAX);
         let mut recorder =
             Recorder { device: device.clone(), query, feed: Arc::clone(&feed), recorded: sender, catch_ups };
-        let first = recorder.query.next().await?;
+        let first = recorder.query.next_part().await?;
         recorder.record(first).await?;
         record_enrolled(device, &feed).await;
         Ok((Self { feed, recorded, followed, catch_up, readers }, recorder))
@@ -160,25 +166,35 @@ impl Recorder {
                 // New streams go first and all at once, or on a busy gateway each would wait for several intervals.
                 biased;
                 1.. = self.catch_ups.recv_many(&mut new_streams, STREAMS_MAX) => {
-                    if let Some(changes) = self.query.next_if_changed().await? {
-                        self.record(changes).await?;
+                    if let Some(part) = self.query.next_part_if_changed().await? {
+                        self.record(part).await?;
                     }
                     for stream in new_streams.drain(..) {
                         stream.send(()).ok();
                     }
                 }
-                changes = self.query.next() => {
-                    self.record(changes?).await?;
+                part = self.query.next_part() => {
+                    self.record(part?).await?;
                     sleep(RECORD_INTERVAL).await;
                 }
             }
         }
     }
 
-    async fn record(&mut self, changes: seamline_device::Changes) -> Result<()> {
-        while let Err(error) = self.feed.with(|feed| feed.record(&changes)).await {
-            tracing::warn!("the stream of changes is held up: {error:#}");
-            sleep(DISK_RETRY_INTERVAL).await;
+    /// Records the delivery of which this is the first part.
+    async fn record(&mut self, mut part: Part) -> Result<()> {
+        if part.is_whole {
+            self.feed.insist(|feed| feed.record(&part.changes)).await;
+        } else {
+            let mut spool = self.feed.insist(|feed| feed.spool()).await;
+            loop {
+                self.feed.insist(|_| spool.add(&part.changes)).await;
+                if part.is_whole {
+                    break;
+                }
+                part = self.query.next_part().await?;
+            }
+            self.feed.insist(move |feed| feed.record(&spool)).await;
         }
         self.recorded.send_replace(());
         Ok(())
@@ -198,7 +214,7 @@ pub async fn stream(
     headers: HeaderMap,
     query: Result<Query<StreamQuery>, QueryRejection>,
 ) -> Result<Sse<impl Stream<Item = Result<Event>>>, Problem> {
-    let Query(StreamQuery { of: subject, after }) = query?;
+    let Query(StreamQuery { of: subject, after, pages }) = query?;
     let last_event =
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
     let position =
@@ -211,7 +227,8 @@ pub async fn stream(
         followed: Arc::clone(followed),
         catch_up: catch_up.clone(),
         subject,
-        position,
+        is_paged: pages,
+        progress: Progress::after(position),
         has_begun: false,
         reader: reader.ok_or(Problem::Busy("streams"))?,
     };
@@ -229,16 +246,12 @@ impl Follower {
         }
         loop {
             self.recorded.mark_unchanged();
-            let (position, reset, lists) =
+            let is_due = !self.has_begun || !self.progress.is_whole();
+            let (reset, lists) =
                 self.read().await.inspect_err(|error| tracing::warn!("a stream failed: {error:#}"))?;
-            self.position = Some(position);
-            if !self.has_begun || lists.values().any(|things| !things.is_empty()) {
+            if is_due || !self.progress.is_whole() || lists.values().any(|things| !things.is_empty()) {
                 self.has_begun = true;
-                let lists = String::from_iter(
-                    lists.iter().map(|(field, it)| format!(r#","{field}":[{}]"#, it.join(","))),
-                );
-                let data = format!(r#"{{"token":"{position}","reset":{reset}{lists}}}"#);
-                return Ok(Some((Event::default().id(position.to_string()).data(data), self)));
+                return Ok(Some((self.event(reset, &lists), self)));
             }
             if self.recorded.changed().await.is_err() {
                 return Ok(None);
@@ -246,12 +259,25 @@ impl Follower {
         }
     }
 
-    async fn read(&mut self) -> Result<(Position, bool, Lists)> {
-        let Self { feed, followed, subject, position, reader, .. } = self;
-        let is_far = !self.has_begun
-            && feed.with_snapshot(reader, |it| it.is_far_from(*position, NEAR_ROWS_MAX)).await?;
-        let _turn = if is_far { Some(feed.long_turn.lock().await) } else { None };
-        feed.with_snapshot(reader, |snapshot| read(snapshot, followed, *subject, *position)).await
+    async fn read(&mut self) -> Result<(bool, Lists)> {
+        let Self { feed, followed, subject, is_paged, progress, reader, .. } = self;
+        let is_long = !*is_paged
+            && !self.has_begun
+            && feed.with_snapshot(reader, |it| it.is_far_from(progress.after, NEAR_ROWS_MAX)).await?;
+        let _turn = if is_long { Some(feed.long_turn.lock().await) } else { None };
+        let bytes_max = if *is_paged { PAGE_BYTES } else { usize::MAX };
+        feed.with_snapshot(reader, |snapshot| read(snapshot, followed, *subject, progress, bytes_max)).await
+    }
+
+    /// Only a whole state has a token.
+    fn event(&self, reset: bool, lists: &Lists) -> Event {
+        let token = self.progress.after.filter(|_| self.progress.is_whole()).map(|it| it.to_string());
+        let mut data = format!(r#"{{"token":{},"reset":{reset}"#, json!(token));
+        if self.is_paged {
+            data += &format!(r#","whole":{}"#, token.is_some());
+        }
+        data.extend(lists.iter().map(|(field, it)| format!(r#","{field}":[{}]"#, it.join(","))));
+        token.into_iter().fold(Event::default(), Event::id).data(data + "}")
     }
 }
 
@@ -259,6 +285,17 @@ impl SharedFeed {
     async fn with<T>(&self, work: impl FnOnce(&mut Feed) -> T) -> T {
         let mut feed = self.feed.lock().await;
         block_in_place(|| work(&mut feed))
+    }
+
+    /// Repeats some work until the disk takes it.
+    async fn insist<T>(&self, mut work: impl FnMut(&mut Feed) -> Result<T>) -> T {
+        loop {
+            match self.with(&mut work).await {
+                Ok(outcome) => return outcome,
+                Err(error) => tracing::warn!("the stream of changes is held up: {error:#}"),
+            }
+            sleep(DISK_RETRY_INTERVAL).await;
+        }
     }
 
     async fn with_snapshot<T>(
@@ -286,30 +323,30 @@ impl SharedFeed {
     }
 }
 
-/// The feed's position, whether it takes a reset to get there, and what has changed on the way. Each thing is
-/// turned into text at once, since a tree of JSON takes ten times the memory.
+/// Whether a follower's next page begins a reset, and what has changed in it. Each thing is turned into text at once,
+/// since a tree of JSON takes ten times the memory.
 fn read(
     feed: &Snapshot<'_>,
     followed: &[Shape],
     subject: Subject,
-    after: Option<Position>,
-) -> Result<(Position, bool, Lists)> {
-    let changes = feed.changes_after(after)?;
+    progress: &mut Progress,
+    bytes_max: usize,
+) -> Result<(bool, Lists)> {
+    let Page { reset, entries, missed, .. } = feed.page(progress, bytes_max)?;
     let mut lists = match subject {
         Subject::Rows => {
-            [("rows", changes.entries.iter().map(|entry| show::row(entry).to_string()).collect())].into()
+            [("rows", entries.iter().map(|entry| show::row(entry).to_string()).collect())].into()
         }
-        Subject::Sales => whole_sales(feed, followed, &changes.entries)?,
+        Subject::Sales => whole_sales(feed, followed, &entries)?,
     };
-    let markers =
-        changes.entries.iter().filter(|entry| entry.key.starts_with("order/") && !entry.is_removed());
+    let markers = entries.iter().filter(|entry| entry.key.starts_with("order/") && !entry.is_removed());
     for (_, day) in markers.filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
         lists.entry("archived").or_default().push(serde_json::to_string(&day)?);
     }
-    for day in after.map(|position| feed.missed_after(position, &changes)).transpose()?.unwrap_or_default() {
+    for day in missed {
         lists.entry("missed").or_default().push(serde_json::to_string(&day)?);
     }
-    Ok((feed.position, changes.reset, lists))
+    Ok((reset, lists))
 }
 
 /// Leaves out other sites' sales, of which this site has only the entry on its gate list, and those of days
@@ -367,7 +404,7 @@ fn whole_sales(feed: &Snapshot<'_>, followed: &[Shape], changed: &[Entry]) -> Re
 #[cfg(test)]
 mod tests {
     use seamline_device::{Changes, Row};
-    use serde_json::{Value, json};
+    use serde_json::Value;
 
     use super::*;
 
@@ -385,7 +422,8 @@ mod tests {
             &feed.snapshot(&mut feed.reader().unwrap()).unwrap(),
             &Books { site, day: None }.all(),
             Subject::Sales,
-            Some(before),
+            &mut Progress::after(Some(before)),
+            usize::MAX,
         )
         .unwrap();
         assert_eq!(sales["sales"], [""; 0]);
@@ -412,7 +450,8 @@ mod tests {
             &feed.snapshot(&mut feed.reader().unwrap()).unwrap(),
             &followed,
             Subject::Sales,
-            Some(before),
+            &mut Progress::after(Some(before)),
+            usize::MAX,
         )
         .unwrap();
         let sales: Vec<Value> =

@@ -29,7 +29,8 @@ pub enum Met {
 }
 
 pub async fn meet(gateway: &Arc<Gateway>, request: Request) -> Met {
-    let is_plain = request.method() == Method::POST
+    let is_plain = !gateway.only_reads
+        && request.method() == Method::POST
         && request.uri().path() == PATH
         && has_small_body(&request)
         && request

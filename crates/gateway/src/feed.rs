@@ -24,10 +24,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 use seamline_core::codec;
-use seamline_device::{Changes, Entry, Row, Scope};
+use seamline_device::{Changes, Row, Scope};
 use seamline_tickets::archive::{Standing, day_of_sales, marker_for};
 use seamline_tickets::{Books, Roster, may_be_erased};
 
+use super::delivery::{Delivery, Spool};
 use super::snapshot::{self, Snapshot};
 
 const SCHEMA: &str = "
@@ -48,6 +49,7 @@ const NOTE_FORGOTTEN: &str = "
 const PUT_ROW: &str = "
     INSERT INTO rows VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row = ?2, number = ?3 WHERE row != ?2";
 const EMPTY_ROW: &str = "UPDATE rows SET row = ?2, number = ?3 WHERE key = ?1 AND row != ?2";
+const SOME_KEYS: &str = "SELECT key FROM rows WHERE key > ?1 ORDER BY key LIMIT 4096";
 const RENUMBER_ROWS_OF_TAG: &str = "
     UPDATE rows SET number = ?3 WHERE key >= ?1 AND key < ?1 || x'ff' AND instr(key, ?2)";
 
@@ -74,6 +76,7 @@ impl Feed {
     /// A file that is damaged, or is of another site, is replaced. Its followers then get a reset.
     pub fn open(path: &Path, scope: Scope) -> Result<Self> {
         let path = &std::path::absolute(path)?;
+        Spool::remove_beside(path)?;
         if let Some(flaw) = flaw_of(path, scope)? {
             tracing::warn!("{} {flaw}, so streams start over", path.display());
             files_of(path).iter().rev().filter(|file| file.exists()).try_for_each(fs::remove_file)?;
@@ -109,6 +112,11 @@ impl Feed {
         Ok(reader)
     }
 
+    /// Where to keep the parts of a large delivery.
+    pub fn spool(&self) -> Result<Spool> {
+        Spool::beside(&self.path, self.scope)
+    }
+
     /// The present state.
     pub fn snapshot<'a>(&self, reader: &'a mut Connection) -> Result<Snapshot<'a>> {
         Snapshot::begin(reader, self.scope, self.position, Arc::clone(&self.roster))
@@ -124,8 +132,8 @@ impl Feed {
     }
 
     /// Rows that come again unchanged, as all do after a restart, keep their numbers.
-    pub fn record(&mut self, changes: &Changes) -> Result<()> {
-        self.write(changes, changes.entries.iter().filter_map(Roster::till_of))
+    pub fn record(&mut self, delivery: &impl Delivery) -> Result<()> {
+        self.write(delivery, BTreeSet::new())
     }
 
     /// Adds the enrolled devices to its roster, which otherwise has only those that have made a payment.
@@ -134,23 +142,14 @@ impl Feed {
             return Ok(());
         }
         let tills = enrolled.devices().map(|(tag, name)| (tag.to_owned(), name.to_owned()));
-        self.write(&Changes { reset: false, entries: Vec::new() }, tills)
+        self.write(&Changes { reset: false, entries: Vec::new() }, tills.collect())
     }
 
-    /// Moves to the next position, with some changes, and some tills' tags and names.
-    fn write(
-        &mut self,
-        Changes { reset, entries }: &Changes,
-        tills: impl Iterator<Item = (String, String)>,
-    ) -> Result<()> {
+    /// Moves to the next position, with a delivery, and some more tills' tags and names.
+    fn write(&mut self, delivery: &impl Delivery, mut tills: BTreeSet<(String, String)>) -> Result<()> {
         let next = Position { number: self.position.number + 1, ..self.position };
-        let mut archived = self.archived_by(entries, next)?;
+        let mut archived = self.archived_by(delivery, next)?;
         let transaction = self.database.transaction()?;
-        let mut absent = BTreeSet::<String>::new();
-        if *reset {
-            let mut keys = transaction.prepare("SELECT key FROM rows")?;
-            absent = keys.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-        }
         let mut put = |key: &str, row: &Row| {
             if row.is_empty()
                 && let Some(last_number) = marker_for(key).and_then(|marker| archived.get_mut(&marker))
@@ -166,13 +165,25 @@ impl Feed {
             let statement = if row.is_empty() { EMPTY_ROW } else { PUT_ROW };
             transaction.prepare_cached(statement)?.execute(params![key, &codec::encode(row)[..], next.number])
         };
-        for Entry { key, row, .. } in entries {
-            absent.remove(key);
-            put(key, row)?;
+        let mut last_key = delivery.is_reset().then(String::new);
+        while let Some(after) = last_key {
+            let mut keys = transaction.prepare_cached(SOME_KEYS)?;
+            let mut keys: Vec<String> =
+                keys.query_map([after], |row| row.get(0))?.collect::<Result<_, _>>()?;
+            for key in &keys {
+                if !delivery.has(key)? {
+                    put(key, &Row::default())?;
+                }
+            }
+            last_key = keys.pop();
         }
-        for key in absent {
-            put(&key, &Row::default())?;
-        }
+        let mut is_purge_due = delivery.is_reset();
+        delivery.for_each(|entry| {
+            put(&entry.key, &entry.row)?;
+            tills.extend(Roster::till_of(entry));
+            is_purge_due |= may_be_erased(entry);
+            Ok(())
+        })?;
         for (marker, number) in archived {
             transaction.execute(NOTE_FORGOTTEN, params![marker, number])?;
         }
@@ -198,7 +209,7 @@ impl Feed {
         if let Some(grown) = grown {
             self.roster = grown.into();
         }
-        self.is_purge_due |= *reset || entries.iter().any(may_be_erased);
+        self.is_purge_due |= is_purge_due;
         Ok(())
     }
 
@@ -216,15 +227,19 @@ impl Feed {
     }
 
     /// The markers that some changes raise, each with the number before which the feed itself may have lacked some of its rows.
-    fn archived_by(&self, entries: &[Entry], next: Position) -> Result<BTreeMap<String, i64>> {
-        let mut archived = BTreeMap::new();
-        for marker in entries.iter().filter(|entry| day_of_sales(entry.scope, &entry.key).is_some()) {
-            if marker.row.value() > self.row(&marker.key)?.value() {
-                archived.insert(marker.key.clone(), 0);
+    fn archived_by(&self, delivery: &impl Delivery, next: Position) -> Result<BTreeMap<String, i64>> {
+        let (mut archived, mut standings) = (BTreeMap::new(), Vec::new());
+        delivery.for_each(|entry| {
+            if day_of_sales(entry.scope, &entry.key).is_some()
+                && entry.row.value() > self.row(&entry.key)?.value()
+            {
+                archived.insert(entry.key.clone(), 0);
             }
-        }
+            standings.extend(Standing::of(entry));
+            Ok(())
+        })?;
         // An archive is announced after it has read its rows. So a feed that had heard of it had them all.
-        for Standing { key, .. } in entries.iter().filter_map(Standing::of) {
+        for Standing { key, .. } in standings {
             if let Some(number) = marker_for(&key).and_then(|marker| archived.get_mut(&marker))
                 && self.row(&key)?.is_empty()
             {
@@ -295,7 +310,7 @@ fn files_of(database: &Path) -> [PathBuf; 3] {
 
 /// SQLite would let anyone read a new database, and leaves the files of a restored one as they are.
 /// It reports for itself a file that cannot be made, and some file systems have no permissions.
-fn make_private(path: &Path) {
+pub fn make_private(path: &Path) {
     const OWNER_ONLY: u32 = 0o600;
     File::options().write(true).create_new(true).mode(OWNER_ONLY).open(path).ok();
     for file in files_of(path) {
@@ -305,9 +320,11 @@ fn make_private(path: &Path) {
 
 #[cfg(test)]
 mod tests {
+    use seamline_device::Entry;
     use tempfile::TempDir;
 
     use super::*;
+    use crate::snapshot::{Page, Progress};
 
     fn open(path: &Path) -> Feed {
         Feed::open(path, "north".parse().unwrap()).unwrap()
@@ -326,8 +343,12 @@ mod tests {
     }
 
     fn after(feed: &Feed, position: Position) -> String {
-        let Changes { reset, entries } =
-            feed.snapshot(&mut feed.reader().unwrap()).unwrap().changes_after(Some(position)).unwrap();
+        let mut reader = feed.reader().unwrap();
+        let Page { reset, entries, .. } = feed
+            .snapshot(&mut reader)
+            .unwrap()
+            .page(&mut Progress::after(Some(position)), usize::MAX)
+            .unwrap();
         let rows = entries.iter().map(|entry| format!("{}={}", entry.key, entry.count()));
         Vec::from_iter(reset.then(|| "reset".to_owned()).into_iter().chain(rows)).join(" ")
     }

@@ -11,12 +11,13 @@
 //! | `problem` | errors, as HTTP has them |
 //! | `monitoring` | health, readiness and metrics |
 //! | `once`, `turns`, `refusals`, `owners` | idempotency keys, and which of a site's gateways has each |
-//! | `feed`, `changes` | the record of what has changed, and the stream that is read from it |
+//! | `delivery`, `feed`, `snapshot`, `changes` | the record of what has changed, and the stream that is read from it |
 
 mod after_sale;
 mod bearer;
 mod catalog;
 mod changes;
+mod delivery;
 mod desk;
 mod door;
 mod feed;
@@ -89,6 +90,10 @@ struct Gateway {
     changes: Changes,
     /// Where callers may write. The role is not enough, since that lets the gateway write the books and its own answers.
     writable: Vec<Shape>,
+    /// Whether its role may not keep answers. It then takes no keys, and changes nothing.
+    only_reads: bool,
+    /// The days whose sales are in the stream, if not all are.
+    days: Vec<Name>,
 }
 
 /// Serves until the future ends that `stop` makes once the device is open. `announce` is given the address and the file of tokens.
@@ -110,12 +115,15 @@ pub async fn run<Stop: Future<Output = ()>>(
         let bearers = Arc::new(Bearers::open(&bearers_path)?);
         let monitoring = Monitoring::new(device.clone(), bearers.clone())?;
         let writable = write.iter().map(|prefix| Shape::new(device.home(), prefix)).collect();
-        let books = books(&device, days);
+        let books = books(&device, days.clone());
         let followed = followed(&device, &books, follow.into_iter().chain(write).collect());
         let address = listener.local_addr()?;
         let running = async {
             let (once, clerk) = Once::new(device.clone(), keys, refusal_time)?;
-            let (commands, changes, recorder) = start(&device, &directory, &once, followed).await?;
+            let Shape { scope, prefix } = once.shape();
+            let only_reads = !device.topology()?.permit(device.identity()).may_write(*scope, prefix);
+            let keys = (!only_reads).then_some(&once);
+            let (commands, changes, recorder) = start(&device, &directory, keys, followed).await?;
             let places = Places::new(device.clone());
             let gateway = Arc::new(Gateway {
                 commands,
@@ -125,11 +133,16 @@ pub async fn run<Stop: Future<Output = ()>>(
                 once,
                 changes,
                 writable,
+                only_reads,
+                days,
             });
-            // In a task of its own, so that a large index holds up neither requests nor the stream.
-            tokio::spawn(after_sale::keep_indexed(Arc::clone(&gateway), books));
             monitoring.open(Arc::clone(&gateway));
             announce(address, &bearers_path);
+            if only_reads {
+                return recorder.run().await;
+            }
+            // In a task of its own, so that a large index holds up neither requests nor the stream.
+            tokio::spawn(after_sale::keep_indexed(Arc::clone(&gateway), books));
             tokio::select! {
                 outcome = recorder.run() => outcome,
                 never = gateway.once.share_keys() => match never {},
@@ -154,10 +167,11 @@ pub async fn run<Stop: Future<Output = ()>>(
 async fn start(
     device: &Device,
     directory: &Path,
-    once: &Once,
+    keys: Option<&Once>,
     followed: Vec<Shape>,
 ) -> Result<(Commands, Changes, Recorder)> {
-    let wanted = [&followed[..], &[once.shape().clone(), once.owners.shape()]].concat();
+    let mut wanted = followed.clone();
+    wanted.extend(keys.iter().flat_map(|once| [once.shape().clone(), once.owners.shape()]));
     let (commands, catalog) = (Commands::for_crowds(device.clone())?, Catalog::shapes(device));
     for shape in device.shapes()?.iter().filter(|shape| !wanted.contains(shape) && !catalog.contains(shape)) {
         device.unwatch(shape.scope, &shape.prefix)?;
@@ -169,8 +183,10 @@ async fn start(
         tracing::warn!(waiting_for = ?device.status()?.waiting_for, "not serving until it has caught up");
     }
     device.catch_up().await?;
-    once.recover_keys().await?;
-    once.take_keys().await?;
+    if let Some(once) = keys {
+        once.recover_keys().await?;
+        once.take_keys().await?;
+    }
     let (changes, recorder) = Changes::open(device, &directory.join("changes.db"), followed).await?;
     Ok((commands, changes, recorder))
 }

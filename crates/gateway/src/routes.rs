@@ -147,6 +147,10 @@ async fn admit(
 ) -> Result<Response, Problem> {
     gateway.bearers.check(request.headers())?;
     http::recognise(&request);
+    if gateway.only_reads && request.method() == Method::POST && request.uri().path() != "/v1/orders/search" {
+        let message = "this gateway only reads, since its role may not write `gateway/`: send that to one whose role may";
+        return Err(Failure::new(Code::Rejected, message).into());
+    }
     let is_small = request.method() == Method::POST && has_small_body(&request);
     let kind = match request.uri().path() {
         "/v1/sales" | "/v1/reservations" if is_small => return Ok(next.run(request).await),
@@ -335,7 +339,10 @@ async fn shortages(State(gateway): State<Arc<Gateway>>) -> Answer {
 }
 
 async fn status(State(gateway): State<Arc<Gateway>>) -> Answer {
-    Ok(Json(gateway.commands.status()?))
+    let days = (!gateway.days.is_empty()).then_some(&gateway.days);
+    let own =
+        json!({ "home": gateway.commands.device.home(), "days": days, "only_reads": gateway.only_reads });
+    Ok(Json(show::merged(gateway.commands.status()?, own)))
 }
 
 fn sale_name(path: SalePath) -> Result<SaleName, Problem> {

@@ -1,6 +1,10 @@
 //! One state of the [feed](super::feed), which can be read while later ones are recorded.
 //!
 //! It is a read transaction of SQLite, on a connection of its own.
+//!
+//! A follower walks the rows in the order of their numbers, and may take each page from another snapshot. A row that changes
+//! meanwhile moves to the end of that order. So whoever reaches the end has all of that last snapshot, and a slow follower
+//! keeps no old one open.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,11 +12,48 @@ use std::sync::Arc;
 use anyhow::Result;
 use rusqlite::{Connection, OptionalExtension, Params, Transaction, params};
 use seamline_core::codec;
-use seamline_device::{Changes, Entry, Row, Scope};
+use seamline_device::{Entry, Row, Scope};
 use seamline_tickets::archive::day_of_sales;
 use seamline_tickets::{Name, Roster};
 
 use super::feed::Position;
+
+/// SQLite seeks by both columns only in the first of these.
+const ROWS_AFTER: &str = "
+    SELECT number, rowid, key, row FROM rows WHERE number = ?1 AND rowid > ?2
+    UNION ALL SELECT number, rowid, key, row FROM rows WHERE number > ?1 ORDER BY 1, 2";
+
+/// How far a follower has come.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    /// Where it was last whole.
+    pub after: Option<Position>,
+    /// The feed's number when the reset began that it is taking.
+    reset_at: Option<i64>,
+    /// The number and the rowid at which its last page ended, unless that one was whole.
+    last_sent: Option<(i64, i64)>,
+}
+
+#[derive(Default)]
+pub struct Page {
+    /// Whether it begins a reset.
+    pub reset: bool,
+    /// Whether it ends at the snapshot's position.
+    pub is_whole: bool,
+    pub entries: Vec<Entry>,
+    /// The days of the site that were archived with changes which the follower may not have had.
+    pub missed: BTreeSet<Name>,
+}
+
+impl Progress {
+    pub fn after(after: Option<Position>) -> Self {
+        Self { after, reset_at: None, last_sent: None }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.last_sent.is_none()
+    }
+}
 
 pub struct Snapshot<'a> {
     database: Transaction<'a>,
@@ -46,32 +87,61 @@ impl<'a> Snapshot<'a> {
         }
     }
 
-    /// The days of the site that were archived with changes which a follower at some position has not had. `changes` are
-    /// those after it.
-    pub fn missed_after(&self, position: Position, changes: &Changes) -> Result<BTreeSet<Name>> {
-        let mut missed = BTreeSet::new();
-        let mut has_all =
-            self.database.prepare_cached("SELECT 1 FROM forgotten WHERE marker = ?1 AND number <= ?2")?;
-        for marker in changes.entries.iter().filter(|entry| !entry.is_removed()) {
-            if let Some((site, day)) = day_of_sales(marker.scope, &marker.key)
+    /// The next rows on a follower's way to the present, up to about so many bytes. From no position that this feed has been
+    /// at, that way is a reset.
+    pub fn page(&self, progress: &mut Progress, bytes_max: usize) -> Result<Page> {
+        let Progress { after, mut reset_at, last_sent } = *progress;
+        let mut page = Page { is_whole: true, ..Page::default() };
+        let mut last_sent = match (last_sent, after) {
+            (Some(last_sent), _) => last_sent,
+            (None, Some(after)) if self.has_been_at(after)? => (after.number, i64::MAX),
+            (None, _) => {
+                page.reset = true;
+                reset_at = Some(self.position.number);
+                (0, 0)
+            }
+        };
+        let mut query = self.database.prepare_cached(ROWS_AFTER)?;
+        let (mut rows, mut bytes) = (query.query([last_sent.0, last_sent.1])?, 0);
+        while let Some(found) = rows.next()? {
+            if bytes >= bytes_max {
+                page.is_whole = false;
+                break;
+            }
+            let (number, key, row): (i64, String, _) =
+                (found.get(0)?, found.get(2)?, found.get_ref(3)?.as_blob()?);
+            last_sent = (number, found.get(1)?);
+            bytes += key.len() + row.len();
+            let entry = Entry { scope: self.scope, key, row: codec::decode(row)? };
+            let is_since_reset = reset_at.is_none_or(|reset_at| number > reset_at);
+            if let Some((site, day)) = day_of_sales(entry.scope, &entry.key)
                 && site == self.scope
-                && (changes.reset || !has_all.exists(params![marker.key, position.number])?)
+                && !entry.is_removed()
             {
-                missed.insert(day);
+                let is_missed = match (after, reset_at) {
+                    (Some(after), None) => !self.had_all_of_day(&entry.key, after)?,
+                    (Some(_), Some(_)) => true,
+                    (None, _) => is_since_reset,
+                };
+                page.missed.extend(is_missed.then_some(day));
+            }
+            if is_since_reset || !entry.is_removed() {
+                page.entries.push(entry);
             }
         }
-        Ok(missed)
+        page.entries.sort_by(|one, other| one.key.cmp(&other.key));
+        *progress = if page.is_whole {
+            Progress::after(Some(self.position))
+        } else {
+            Progress { after, reset_at, last_sent: Some(last_sent) }
+        };
+        Ok(page)
     }
 
-    /// What leads from a position to the present. Without one that this feed has been at, that is a reset.
-    pub fn changes_after(&self, position: Option<Position>) -> Result<Changes> {
-        match position {
-            Some(position) if self.has_been_at(position)? => Ok(Changes {
-                reset: false,
-                entries: select(&self.database, self.scope, "number > ?1", [position.number])?,
-            }),
-            _ => Ok(Changes { reset: true, entries: self.scan("")? }),
-        }
+    /// Whether a follower at some position had all the changes that went with a day's marker.
+    fn had_all_of_day(&self, marker: &str, position: Position) -> Result<bool> {
+        let query = "SELECT 1 FROM forgotten WHERE marker = ?1 AND number <= ?2";
+        Ok(self.database.prepare_cached(query)?.exists(params![marker, position.number])?)
     }
 
     /// The rows that there are now under a prefix.

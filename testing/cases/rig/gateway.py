@@ -28,20 +28,20 @@ def receive(connection: http.client.HTTPConnection) -> tuple[int, Json]:
 
 
 class Gateway:
-    def __init__(self, address: str, token: str, binary: str) -> None:
+    def __init__(self, address: str, token: str, binary: str, name: str = "web") -> None:
         self.binary = binary
         self.address = address
-        self.folder = Path("web").resolve()
+        self.folder = Path(name).resolve()
         self.start("--token", token)
 
     def start(self, *options: str) -> None:
-        with open("web.log", "w") as log:
+        with open(f"{self.folder}.log", "w") as log:
             # It has as many threads on any machine.
             command = ["env", "TOKIO_WORKER_THREADS=4", self.binary, "gateway", "--data", self.folder, "--listen", self.address, *options]
             self.process = spawn(*command, stdout=subprocess.DEVNULL, stderr=log)
         until(lambda: self.process.poll() is not None or self.is_ready(), 0.02)
         if self.process.poll() is not None:
-            raise Refused(Path("web.log").read_text())
+            raise Refused(Path(f"{self.folder}.log").read_text())
         self.bearer = (self.folder / "bearer-tokens").read_text().split()[-1]
 
     def stop(self) -> None:

@@ -20,8 +20,8 @@ use crate::storage::{Storage, StorageError, Table, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
 use crate::wallet::{self, EditLists, Unsearchable};
 use crate::{
-    BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
-    QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Tenure, Transaction, View,
+    BasketId, Changes, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow,
+    QueryId, QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Tenure, Transaction, View,
 };
 
 /// A transaction that has been written. It is not shown, and nobody may be told of it, until it is saved.
@@ -201,6 +201,11 @@ impl<S: Storage> Replica<S> {
     /// Does a bounded amount of a live query's work.
     pub fn step_query(&mut self, query: QueryId) -> Result<QueryStep, Error> {
         self.view.step_query(&self.io, query)
+    }
+
+    /// The rows that a live query has gathered for a large delivery, which then leaves them out.
+    pub fn take_query_part(&mut self, query: QueryId) -> Option<Changes> {
+        self.view.take_query_part(query)
     }
 
     /// Ends a live query.

@@ -13,6 +13,15 @@ pub struct LiveQuery {
     id: QueryId,
 }
 
+/// Some or all of a live query's delivery.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Part {
+    /// How the rows differ from the part before.
+    pub changes: Changes,
+    /// Whether it is the last part of its delivery.
+    pub is_whole: bool,
+}
+
 impl Device {
     /// Follows the rows under some prefixes, each of which a watched shape must cover.
     ///
@@ -41,12 +50,8 @@ impl LiveQuery {
     /// were made while nobody asked are delivered together. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Result<Changes, Error> {
         loop {
-            let step = self.device.shared().until(Signal::Changed(self.id), |replica, _| {
-                Some(replica.step_query(self.id)).filter(|step| *step != Ok(QueryStep::Idle))
-            });
-            match step.await?? {
-                QueryStep::Ready(changes) => return Ok(self.deliver(changes)),
-                QueryStep::Gathering | QueryStep::Idle => yield_now().await,
+            if let Some(changes) = self.step().await? {
+                return Ok(changes);
             }
         }
     }
@@ -60,6 +65,46 @@ impl LiveQuery {
                 QueryStep::Gathering => yield_now().await,
             }
         }
+    }
+
+    /// Like [`Self::next`], but in bounded memory: a large delivery comes in parts. Apply each on top of the last. Any may be
+    /// a reset, and only one that is whole ends at a state of the view.
+    pub async fn next_part(&mut self) -> Result<Part, Error> {
+        loop {
+            if let Some(changes) = self.step().await? {
+                return Ok(Part { changes, is_whole: true });
+            }
+            if let Some(part) = self.take_part()? {
+                return Ok(part);
+            }
+        }
+    }
+
+    /// Like [`Self::next_part`], but none if nothing is ready.
+    pub async fn next_part_if_changed(&mut self) -> Result<Option<Part>, Error> {
+        match self.device.shared().call(|replica, _| replica.step_query(self.id))? {
+            QueryStep::Ready(changes) => Ok(Some(Part { changes: self.deliver(changes), is_whole: true })),
+            QueryStep::Idle => Ok(None),
+            QueryStep::Gathering => self.next_part().await.map(Some),
+        }
+    }
+
+    /// None while a delivery is being gathered.
+    async fn step(&mut self) -> Result<Option<Changes>, Error> {
+        let step = self.device.shared().until(Signal::Changed(self.id), |replica, _| {
+            Some(replica.step_query(self.id)).filter(|step| *step != Ok(QueryStep::Idle))
+        });
+        if let QueryStep::Ready(changes) = step.await?? {
+            return Ok(Some(self.deliver(changes)));
+        }
+        yield_now().await;
+        Ok(None)
+    }
+
+    fn take_part(&self) -> Result<Option<Part>, Error> {
+        let part =
+            self.device.shared().call(|replica, _| Ok::<_, Error>(replica.take_query_part(self.id)))?;
+        Ok(part.map(|changes| Part { changes: self.deliver(changes), is_whole: false }))
     }
 
     fn deliver(&self, changes: Changes) -> Changes {

@@ -39,7 +39,7 @@ mod untold;
 pub use device::{Commit, Device, Fetched};
 pub use index::Index;
 pub use limited::{Basket, Outcome};
-pub use live::LiveQuery;
+pub use live::{LiveQuery, Part};
 pub use lookout::Lookout;
 pub use open::{Options, Salvage};
 pub use reads_under_way::ReadsUnderWay;

@@ -18,6 +18,7 @@ use crate::Error;
 /// With more stale keys than this, a query forgets them and delivers all its rows again.
 const STALE_KEYS_MAX: usize = 50_000;
 const STEP_ROWS: usize = 512;
+const PART_ROWS_MIN: usize = 4096;
 /// A query keeps a step's worth of rows up to this size as a cut brought them, and need not read those back.
 const KEPT_ROW_BYTES_MAX: usize = 1024;
 
@@ -143,6 +144,15 @@ impl Queries {
             }
             self.news.insert(*id);
         }
+    }
+
+    /// Hands over what a large delivery has gathered so far, if that is much. One row stays, so that a last part follows.
+    pub fn take_part(&mut self, id: QueryId) -> Option<Changes> {
+        let query = self.queries.get_mut(&id).filter(|query| query.gathered.len() > PART_ROWS_MIN)?;
+        let kept = BTreeMap::from_iter(query.gathered.pop_last());
+        let rows = mem::replace(&mut query.gathered, kept).into_iter();
+        let entries = rows.map(|((scope, key), row)| Entry { scope, key, row }).collect();
+        Some(Changes { reset: mem::take(&mut query.reset), entries })
     }
 
     /// `watched` has the latest shapes, of which the view may not know yet.

@@ -152,18 +152,23 @@ async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     }
     let identities = roster(operator).await?.0;
     let mut terms = operator.console().terms().await?;
-    for Identity { device, name, home, role } in identities {
+    let mut errands = 0;
+    for identity in identities {
+        let is_errand = identity.is_errand();
+        let Identity { device, name, home, role } = identity;
         // Its home has stopped serving since the roster, or it has only just enrolled.
         let ruled = || (standing(operator, device).to_owned(), None);
         let known = |terms: Terms| (terms.standing.to_string(), terms.expires_unix_s);
         let (standing, expires_unix_s) = terms.remove(&device).map_or_else(ruled, known);
-        let device = device.to_string();
+        let (id, device) = (device, device.to_string());
         if is_json {
             let line = json!({
                 "device": device, "name": name, "home": home, "role": role, "standing": standing,
                 "expires_unix_s": expires_unix_s,
             });
             say!(operator, "{line}");
+        } else if is_errand && operator.overview().placement.rulings.on(id).is_none() {
+            errands += 1;
         } else {
             say!(operator, "{device:<17} {name:<24} {home:<12} {role:<12} {standing}");
         }
@@ -176,6 +181,9 @@ async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
         } else {
             say!(operator, "{:<17} {:<24} {:<12} {:<12} {standing}", device.to_string(), "?", "?", "?");
         }
+    }
+    if errands > 0 {
+        say!(operator, "Commands have enrolled {errands} more for one job each. --json lists those too.");
     }
     Ok(())
 }

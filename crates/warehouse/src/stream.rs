@@ -1,0 +1,105 @@
+//! A gateway's stream of changes, page by page.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::stream::BoxStream;
+use futures::{AsyncBufReadExt, StreamExt, TryStreamExt};
+use reqwest::{Client, Response, StatusCode, Url};
+use rustls::ClientConfig;
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::Mistake;
+
+/// An idle stream has a comment every 15 s.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+pub struct Gateway {
+    client: Client,
+    url: String,
+    tokens: PathBuf,
+}
+
+/// What a gateway follows.
+#[derive(Deserialize)]
+pub struct Source {
+    pub home: String,
+    /// None for every day.
+    pub days: Option<Vec<String>>,
+}
+
+pub struct Pages(BoxStream<'static, io::Result<String>>);
+
+#[derive(Deserialize)]
+pub struct Page {
+    /// Only a page that is whole has one.
+    pub token: Option<String>,
+    pub reset: bool,
+    pub sales: Vec<Value>,
+    #[serde(default)]
+    pub after_archive: Vec<Value>,
+    #[serde(default)]
+    pub archived: Vec<String>,
+    #[serde(default)]
+    pub missed: Vec<String>,
+}
+
+impl Gateway {
+    pub fn new(url: &str, tokens: &Path, tls: ClientConfig) -> Result<Self> {
+        let is_http = Url::parse(url).is_ok_and(|url| ["http", "https"].contains(&url.scheme()));
+        ensure!(is_http, "{url:?} is no gateway's URL: give one like http://127.0.0.1:8080");
+        let client = Client::builder().use_preconfigured_tls(tls).no_proxy();
+        let client = client.connect_timeout(SILENCE_MAX).read_timeout(SILENCE_MAX).build()?;
+        let gateway = Self { client, url: url.trim_end_matches('/').to_owned(), tokens: tokens.to_owned() };
+        gateway.bearer()?;
+        Ok(gateway)
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub async fn source(&self) -> Result<Source> {
+        let status = self.get("/v1/status", &[]).await?.bytes().await?;
+        serde_json::from_slice(&status).context("it does not name its site: upgrade that gateway")
+    }
+
+    pub async fn pages_after(&self, token: Option<&str>) -> Result<Pages> {
+        let query =
+            Vec::from_iter([("pages", "true")].into_iter().chain(token.map(|token| ("after", token))));
+        let bytes = self.get("/v1/changes", &query).await?.bytes_stream().map_err(io::Error::other);
+        Ok(Pages(bytes.boxed().into_async_read().lines().boxed()))
+    }
+
+    async fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Response> {
+        let request = self.client.get(format!("{}{path}", self.url)).query(query).bearer_auth(self.bearer()?);
+        let response = request.send().await?;
+        if response.status() == StatusCode::UNAUTHORIZED {
+            bail!(Mistake(format!("it does not take the last token in {}", self.tokens.display())));
+        }
+        Ok(response.error_for_status()?)
+    }
+
+    /// Read for each request, so that a token can be changed while this runs.
+    fn bearer(&self) -> Result<String> {
+        let read = || {
+            let tokens = fs::read_to_string(&self.tokens)?;
+            tokens.split_whitespace().next_back().map(str::to_owned).context("it is empty")
+        };
+        read().with_context(|| format!("cannot read a bearer token from {}", self.tokens.display()))
+    }
+}
+
+impl Pages {
+    pub async fn next(&mut self) -> Result<Page> {
+        loop {
+            let line = self.0.try_next().await?.context("its stream has ended")?;
+            if let Some(data) = line.strip_prefix("data:") {
+                return Ok(serde_json::from_str(data)?);
+            }
+        }
+    }
+}
