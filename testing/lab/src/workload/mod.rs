@@ -66,6 +66,9 @@ pub struct FleetSize {
     pub devices: usize,
     /// The Zipf exponent of devices per site.
     pub site_skew: f64,
+    /// A factor for each site's share of the devices, so that a few sites can be as large as in a far larger fleet.
+    #[serde(default)]
+    pub site_weights: Vec<f64>,
     /// The share of each site's devices that are gates.
     pub gate_share: f64,
     /// How many regions, if not one for every three servers.

@@ -45,6 +45,9 @@ impl Workload {
         ensure!(fleet.devices >= fleet.sites, "every site needs a device");
         ensure!((1..=fleet.servers).contains(&fleet.regions()), "regions must be from 1 to servers");
         not_negative("site_skew", fleet.site_skew)?;
+        let weights = &fleet.site_weights;
+        ensure!([0, fleet.sites].contains(&weights.len()), "site_weights must have one number for each site");
+        ensure!(weights.iter().all(|&it| it > 0.0 && it.is_finite()), "site_weights must be above 0");
         share("gate_share", fleet.gate_share)?;
         not_negative("device_ms", self.network.device_ms)?;
         not_negative("region_ms", self.network.region_ms)?;

@@ -323,7 +323,8 @@ impl Fleet {
 /// Gives each site one device, and shares out the rest by Zipf's law with none lost to rounding.
 fn devices_per_site(workload: &Workload) -> Vec<usize> {
     let size = &workload.fleet;
-    let weight_before = |site| (0..site).map(|rank| zipf_weight(rank, size.site_skew)).sum::<f64>();
+    let weight = |site| zipf_weight(site, size.site_skew) * size.site_weights.get(site).unwrap_or(&1.0);
+    let weight_before = |site| (0..site).map(weight).sum::<f64>();
     let spare = (size.devices - size.sites) as f64;
     let before = |site| (spare * weight_before(site) / weight_before(size.sites)).round() as usize;
     (0..size.sites).map(|site| 1 + before(site + 1) - before(site)).collect()
