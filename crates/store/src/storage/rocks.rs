@@ -19,7 +19,7 @@ use rocksdb::{
 };
 use seamline_core::Format;
 
-use super::filter::Filters;
+use super::filter::Filter;
 use super::hash::KeyHash;
 use super::layer::Layer;
 use super::reclaim::Reclaimer;
@@ -104,7 +104,7 @@ impl Rocks {
     pub fn write(
         &self,
         layer: &Layer,
-        filters: &mut Filters,
+        filter: &mut Filter,
         mut show: impl FnMut(&[u8], Option<&[u8]>),
     ) -> Result<()> {
         let (mut batch, mut added) = (WriteBatch::with_capacity_bytes(layer.bytes()), Vec::new());
@@ -122,11 +122,11 @@ impl Rocks {
                     added.push(KeyHash::of(key));
                     batch.put(key, value);
                 }
-                None if !is_emptied(key) && filters.may_have(KeyHash::of(key)) => batch.delete(key),
+                None if !is_emptied(key) && filter.may_have(key, KeyHash::of(key)) => batch.delete(key),
                 None => {}
             }
         }
-        filters.add(&added);
+        filter.add(&added);
         self.write_unlogged(batch)
     }
 
@@ -181,16 +181,11 @@ impl Rocks {
         self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(failed)
     }
 
-    pub fn estimated_keys(&self) -> Result<usize> {
-        let keys = self.database.property_int_value(properties::ESTIMATE_NUM_KEYS).map_err(failed)?;
-        Ok(keys.unwrap_or(0) as usize)
-    }
-
-    /// Visits the keys from one to the last, and leaves the cache to the hot rows.
-    pub fn scan_once(&self, from: &[u8], visit: Visit<'_>) -> Result<()> {
+    /// Visits the keys in `from..to`, but for copies, and leaves the cache to the hot rows.
+    pub fn scan_once(&self, (from, to): (&[u8], &[u8]), visit: Visit<'_>) -> Result<()> {
         let mut options = ReadOptions::default();
         options.fill_cache(false);
-        scan_family(&self.database, None, options, (from, None), visit).map(drop)
+        scan_family(&self.database, None, options, (from, Some(to)), visit).map(drop)
     }
 
     /// A disk that cannot say has no room.

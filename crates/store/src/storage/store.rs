@@ -7,7 +7,7 @@
 //! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one. Devices
 //! can ask for snapshots, and every read goes through all the layers, so small ones are copied into one.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::hint::black_box;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -16,7 +16,7 @@ use std::thread::{self, JoinHandle};
 
 use seamline_core::Format;
 
-use super::filter::{Filter, Filters};
+use super::filter::Filter;
 use super::hash::KeyHash;
 use super::layer::{self, Layer, Layered};
 use super::recent::Recent;
@@ -27,10 +27,11 @@ use crate::state::layout::is_seldom_read;
 
 /// The least that a filter has room for, in 4 MiB.
 const FILTER_KEYS_MIN: usize = 1 << 22;
-/// How much a census reads at the start, which is all that a small store has, and then at each filing. That is twice
-/// what a layer can add, and takes about as long as filing one.
-const CENSUS_BYTES_AT_START: usize = 4 << 20;
-const CENSUS_BYTES_PER_FILING: usize = 2 * layer::BYTES_MAX;
+/// How much the filter counts at the start, which is all that a small store has.
+const COUNTED_BYTES_AT_START: usize = 4 << 20;
+/// It counts a page more each time that so many reads were in vain for want of that. The two take about as long.
+const COUNTED_PAGE_BYTES: usize = 1 << 20;
+const VAIN_READS_PER_PAGE: usize = 256;
 /// Room for some 200,000 rights, loans and items.
 const RECENT_BYTES: usize = 48 << 20;
 /// With so many layers, the newest are copied into one, up to this size.
@@ -43,6 +44,9 @@ pub struct Database {
     shared: Arc<Shared>,
     /// The last filing that a write started.
     filer: Option<JoinHandle<Result<()>>>,
+    /// The same for counting a page of keys, and how many reads have been in vain since, with the last one's key.
+    counter: Option<JoinHandle<Result<()>>>,
+    vain_reads: RefCell<(usize, Vec<u8>)>,
     /// Those in the layers. RocksDB counts its own.
     skipped_keys: Cell<usize>,
 }
@@ -51,12 +55,11 @@ struct Shared {
     rocks: Rocks,
     memory: Mutex<Memory>,
     /// Held throughout a filing, so that layers are written once and in order.
-    filing: Mutex<Filters>,
+    filing: Mutex<Filter>,
     /// It has each change of a layer before that is taken away.
     recent: Mutex<Recent>,
 }
 
-#[derive(Default)]
 struct Memory {
     /// Oldest first.
     layers: Vec<Arc<Layer>>,
@@ -64,8 +67,8 @@ struct Memory {
     filing_count: usize,
     /// The last layer that was filed, emptied, if it was full. Fresh memory would cost a busy writer a page fault for each page.
     spare: Option<Layer>,
-    /// It has every key that has left the layers.
-    filter: Option<Arc<Filter>>,
+    /// A copy of the filing's, which shares its bits. It is replaced only under that lock.
+    filter: Filter,
     /// The ranges of keys that the next sync deletes.
     discarded: Vec<(Vec<u8>, Vec<u8>)>,
 }
@@ -83,22 +86,26 @@ impl Database {
 
     /// The same for a data directory that has reached `format`, whose layout it takes on.
     pub fn open_at(path: &Path, format: Format) -> Result<Self> {
-        Self::open_with(path, format, Filters::new(FILTER_KEYS_MIN))
+        Self::open_with(path, format, COUNTED_BYTES_AT_START)
     }
 
-    /// The same at the latest format, for work that is too short to repay the time and memory of a filter of all keys.
+    /// The same at the latest format, for work that is too short to repay counting any keys in advance.
     pub fn open_briefly(path: &Path) -> Result<Self> {
-        Self::open_with(path, Format::LATEST, Filters::none())
+        Self::open_with(path, Format::LATEST, 0)
     }
 
-    fn open_with(path: &Path, format: Format, mut filters: Filters) -> Result<Self> {
+    fn open_with(path: &Path, format: Format, counted_bytes: usize) -> Result<Self> {
         create_private_directory(path).map_err(failed_at(path))?;
-        let rocks = Rocks::open(path, format)?;
-        filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
-        let memory = Memory { filter: filters.whole.clone(), ..Memory::default() };
+        let (rocks, mut filter) = (Rocks::open(path, format)?, Filter::with_room_for(FILTER_KEYS_MIN));
+        if counted_bytes > 0 {
+            filter.count(&rocks, &[], counted_bytes)?;
+        }
+        let (layers, filing_count, spare, discarded) = Default::default();
+        let memory = Mutex::new(Memory { layers, filing_count, spare, filter: filter.clone(), discarded });
         let recent = Mutex::new(Recent::with_room_for(RECENT_BYTES));
-        let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters), recent };
-        Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
+        let shared = Arc::new(Shared { rocks, memory, filing: Mutex::new(filter), recent });
+        let (filer, counter, vain_reads, skipped_keys) = Default::default();
+        Ok(Self { shared, filer, counter, vain_reads, skipped_keys })
     }
 
     pub fn syncer(&self) -> Syncer {
@@ -120,12 +127,32 @@ impl Database {
     fn finish_filing(&mut self) -> Result<()> {
         self.filer.take().map_or(Ok(()), |filer| filer.join().expect("filing does not panic"))
     }
+
+    /// Has another thread count the keys where reads have been in vain, unless one is at it.
+    fn count_if_due(&mut self) -> Result<()> {
+        let is_counting = || self.counter.as_ref().is_some_and(|counter| !counter.is_finished());
+        if self.vain_reads.borrow().0 < VAIN_READS_PER_PAGE || is_counting() {
+            return Ok(());
+        }
+        self.finish_counting()?;
+        let (shared, (_, from)) = (self.shared.clone(), self.vain_reads.take());
+        let counter = thread::Builder::new().name("count keys".into()).spawn(move || {
+            shared.change_filter(|filter| filter.count(&shared.rocks, &from, COUNTED_PAGE_BYTES))
+        });
+        self.counter = Some(counter.map_err(|error| DiskError::Io(error.to_string()))?);
+        Ok(())
+    }
+
+    fn finish_counting(&mut self) -> Result<()> {
+        self.counter.take().map_or(Ok(()), |counter| counter.join().expect("counting does not panic"))
+    }
 }
 
 /// The database may be opened again at once, so nothing must be left that uses it.
 impl Drop for Database {
     fn drop(&mut self) {
         self.finish_filing().ok();
+        self.finish_counting().ok();
     }
 }
 
@@ -145,11 +172,11 @@ impl Shared {
     }
 
     fn file(&self) -> Result<()> {
-        let mut filters = self.filing.lock().expect("filing does not panic");
+        let mut filter = self.filing.lock().expect("filing does not panic");
         let layers = self.memory().hand_to_filing();
         let mut spare = None;
         for layer in layers {
-            self.rocks.write(&layer, &mut filters, |key, value| {
+            self.rocks.write(&layer, &mut filter, |key, value| {
                 if !is_seldom_read(key) {
                     self.recent().set(key, value);
                 }
@@ -171,9 +198,18 @@ impl Shared {
         self.file()?;
         discarded.iter().try_for_each(|(from, to)| self.rocks.clear(from, to))?;
         self.rocks.flush()?;
-        let mut filters = self.filing.lock().expect("filing does not panic");
-        filters.renew(&self.rocks, CENSUS_BYTES_PER_FILING)?;
-        self.memory().filter.clone_from(&filters.whole);
+        self.change_filter(|filter| {
+            filter.renew();
+            Ok(())
+        })
+    }
+
+    /// Nothing is filed meanwhile, so readers have the changed filter before any key is added to it alone.
+    fn change_filter(&self, change: impl FnOnce(&mut Filter) -> Result<()>) -> Result<()> {
+        let mut filter = self.filing.lock().expect("filing does not panic");
+        change(&mut filter)?;
+        // The last one is freed after the lock on the layers is.
+        let _last = std::mem::replace(&mut self.memory().filter, filter.clone());
         Ok(())
     }
 }
@@ -225,8 +261,7 @@ impl Memory {
     /// A key's value, if that can be told without RocksDB.
     fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
         let hash = KeyHash::of(key);
-        let is_absent = || self.filter.as_ref().is_some_and(|filter| !filter.may_have(hash));
-        layer::latest(&self.layers, key, hash).or_else(|| is_absent().then_some(None))
+        layer::latest(&self.layers, key, hash).or_else(|| (!self.filter.may_have(key, hash)).then_some(None))
     }
 }
 
@@ -243,6 +278,7 @@ impl Store for Database {
         let is_full = top.is_full()
             || memory.waiting().iter().map(|layer| layer.bytes()).sum::<usize>() > layer::BYTES_MAX;
         drop(memory);
+        self.count_if_due()?;
         if is_full { self.start_filing() } else { Ok(()) }
     }
 
@@ -282,9 +318,7 @@ impl Store for Database {
         let hashes: Vec<_> = std::iter::from_fn(|| keys(&mut key).map(|()| KeyHash::of(&key))).collect();
         let memory = self.shared.memory();
         memory.layers.iter().for_each(|layer| layer.prefetch(&hashes));
-        black_box(
-            memory.filter.as_ref().map(|filter| hashes.iter().filter(|&&key| filter.may_have(key)).count()),
-        );
+        black_box(hashes.iter().filter(|&&key| memory.filter.has_bits_of(key)).count());
     }
 
     fn warming(&self, mut keys: Vec<Vec<u8>>) -> Option<Warming> {
@@ -314,7 +348,16 @@ impl Store for Database {
 impl Snapshot for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let latest = self.shared.memory().get(key);
-        latest.map_or_else(|| self.shared.filed(key), Ok)
+        if let Some(value) = latest {
+            return Ok(value);
+        }
+        let value = self.shared.filed(key)?;
+        if value.is_none() && !self.shared.memory().filter.has_counted(key) {
+            let (count, last_key) = &mut *self.vain_reads.borrow_mut();
+            *count += 1;
+            key.clone_into(last_key);
+        }
+        Ok(value)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
@@ -408,12 +451,17 @@ mod tests {
                 (0..writes).try_for_each(|number| {
                     let before = database.snapshot();
                     database.write([(key(number), Some(value(number)))].into_iter().collect())?;
+                    assert_eq!(database.get(&key(number + 1))?, number.checked_sub(96).map(value));
                     assert_eq!(before.get(&key(number))?, number.checked_sub(97).map(value));
                     Ok(())
                 })
             });
             while !writer.is_finished() {
                 shared.file()?;
+                shared.change_filter(|filter| {
+                    *filter = Filter::with_room_for(64);
+                    filter.count(&shared.rocks, &[40], layer::BYTES_MAX / 50)
+                })?;
             }
             writer.join().unwrap()
         })?;
@@ -521,6 +569,9 @@ mod tests {
         Snapshot,
         StartFiling,
         Sync,
+        /// The filter forgets all that it has counted, as when it is full.
+        Forget,
+        Count(u8, usize),
     }
 
     fn any_step() -> impl Strategy<Value = Step> {
@@ -531,6 +582,8 @@ mod tests {
             3 => Just(Step::Snapshot),
             1 => Just(Step::StartFiling),
             1 => Just(Step::Sync),
+            1 => Just(Step::Forget),
+            3 => (0..16u8, 1..8usize).prop_map(|(from, bytes)| Step::Count(from, bytes)),
         ]
     }
 
@@ -577,6 +630,13 @@ mod tests {
                     Step::Snapshot => snapshots.push((database.snapshot(), model.clone())),
                     Step::StartFiling => database.start_filing()?,
                     Step::Sync => database.syncer()()?,
+                    Step::Forget => database.shared.change_filter(|filter| {
+                        *filter = Filter::with_room_for(64);
+                        Ok(())
+                    })?,
+                    Step::Count(from, bytes) => {
+                        database.shared.change_filter(|it| it.count(&database.shared.rocks, &[from], bytes))?
+                    }
                 }
                 assert_reads_as(&database, &model);
             }
@@ -616,6 +676,29 @@ mod tests {
         assert!(warming("e").is_none() && warming("z").is_none());
         warming("c").expect("it is cold")();
         assert!(warming("c").is_none());
+        Ok(())
+    }
+
+    #[test]
+    fn new_keys_are_soon_told_without_rocksdb_and_the_past_is_not_read_for_that() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let key = |day: &str, number: usize| Vec::from(format!("{day}/{number:04}"));
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
+        let past = (0..3 * COUNTED_BYTES_AT_START / 4096).map(|it| (key("past", it), Some(vec![0; 4096])));
+        database.write(past.chain([(key("today", 5000), Some(vec![1]))]).collect())?;
+        database.syncer()()?;
+        drop(database);
+
+        let mut database = Database::open_at(directory.path(), Format::LATEST)?;
+        assert_eq!(database.shared.memory().get(&key("today", 1000)), None);
+        for number in 0..VAIN_READS_PER_PAGE {
+            assert_eq!(database.get(&key("today", number))?, None);
+        }
+        database.write(set("a"))?;
+        database.finish_counting()?;
+        assert_eq!(database.shared.memory().get(&key("today", 1000)), Some(None));
+        assert_eq!(database.get(&key("today", 5000))?, Some(vec![1]));
+        assert!(!database.shared.memory().filter.has_counted(&key("past", 3000)));
         Ok(())
     }
 
