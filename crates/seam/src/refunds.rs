@@ -32,6 +32,8 @@ pub(super) struct Refunds {
     /// Each with when it was last seen to change.
     rows: BTreeMap<Place, (Moment, ItemId)>,
     by_age: BTreeSet<(Moment, Place)>,
+    /// Those that still wait. The rest are a minute's refunds, and too many to look at in every tick.
+    waiting: BTreeSet<Place>,
     /// Each item's rows, in order of whether they still wait, and then of their last change.
     by_item: BTreeMap<ItemId, BTreeSet<(bool, Moment, Place)>>,
     /// When each scope's seam was last seen to change an item.
@@ -82,6 +84,7 @@ impl Refunds {
         };
         self.by_age.insert((now, place.clone()));
         self.by_item.entry(item.clone()).or_default().insert((waits, now, place.clone()));
+        self.waiting.extend(waits.then(|| place.clone()));
         self.rows.insert(place, (now, item));
         if let Some((_, oldest)) = self.by_age.first().filter(|_| self.rows.len() > KEPT_MAX) {
             self.forget(&oldest.clone());
@@ -123,12 +126,12 @@ impl Refunds {
         waited: Duration,
         read: ReadRow<'_>,
     ) -> Result<BTreeSet<ItemId>> {
-        let rows = self.rows.range((scope, String::new())..).take_while(|(place, _)| place.0 == scope);
+        let places = self.waiting.range((scope, String::new())..).take_while(|place| place.0 == scope);
+        let rows = places.filter_map(|place| self.rows.get_key_value(place));
         let mut items = BTreeSet::new();
-        for (place, (at, item)) in rows.filter(|(_, (at, item))| item.0 != scope && now - *at >= waited) {
+        for (place, (_, item)) in rows.filter(|(_, (at, item))| item.0 != scope && now - *at >= waited) {
             if items.len() < ITEMS_MAX
                 && !items.contains(item)
-                && self.by_item.get(item).is_some_and(|rows| rows.contains(&(true, *at, place.clone())))
                 // It may have gone with no cut.
                 && read(scope, &place.1)?.is_some_and(|row| row.value().is_some())
             {
@@ -153,6 +156,7 @@ impl Refunds {
 
     fn forget(&mut self, place: &Place) -> Option<ItemId> {
         let (at, item) = self.rows.remove(place)?;
+        self.waiting.remove(place);
         self.by_age.remove(&(at, place.clone()));
         let rows = self.by_item.get_mut(&item)?;
         for waits in [false, true] {
