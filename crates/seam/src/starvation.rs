@@ -38,6 +38,8 @@ pub(super) struct Starvation {
     /// What each peer last said, and when. One that says nothing is not starved.
     peers: BTreeMap<ServerId, (Moment, u16)>,
     probation: Option<Probation>,
+    /// The peers that their own work keeps busier than this server. That takes no lead from them, but none goes back to them.
+    pub fuller_peers: Vec<ServerId>,
 }
 
 #[derive(Clone, Copy)]

@@ -27,9 +27,11 @@ pub(super) fn follow_succession(
         |&voter: &ServerId| current.topology.are_near(me, voter) && health.is_healthy(voter, scope);
     node.heir = eligible.iter().copied().find(|&voter| voter != me).filter(is_prompt);
 
+    let with_room =
+        Vec::from_iter(eligible.iter().copied().filter(|it| !starvation.fuller_peers.contains(it)));
     let relief = eligible.iter().copied().filter(is_prompt).find(|&voter| starvation.is_better(voter));
     let better = relief
-        .or_else(|| health.better_leader(me, scope, &eligible))
+        .or_else(|| health.better_leader(me, scope, &with_room))
         .or_else(|| health.refuges(scope, &succession).first().copied());
     if let Some(host) = better
         && node.transfer_lead(host)

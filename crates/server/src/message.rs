@@ -29,6 +29,8 @@ pub(crate) enum Topic {
     Countersign(u64, [u8; 16]),
     /// Since format 35.
     Receipts(ReceiptsMessage),
+    /// For what percentage of the time the sender's store is in a turn. Since format 36.
+    Load(u8),
 }
 
 /// A page of a read that is larger than this would hold up gossip for a second at 128 kbit/s.
@@ -49,6 +51,7 @@ impl PeerMessage {
         match &self.0 {
             Topic::Lanes(message) => message.can_wait(),
             Topic::Seam(message) => message.can_wait(),
+            Topic::Load(_) => true,
             _ => false,
         }
     }
@@ -94,6 +97,7 @@ impl fmt::Display for PeerMessage {
             Topic::Placement(PlacementMessage::Vouch(_)) => f.write_str("vouch"),
             Topic::Countersign(..) => f.write_str("countersign"),
             Topic::Receipts(_) => f.write_str("census"),
+            Topic::Load(percent) => write!(f, "load {percent}%"),
         }
     }
 }

@@ -31,6 +31,10 @@ impl Load {
         self.share = self.share * (span - elapsed).div_duration_f64(span) + turns.div_duration_f64(span);
     }
 
+    pub fn percent(&self) -> u8 {
+        (self.share * 100.0) as u8
+    }
+
     pub fn is_busy(&self) -> bool {
         self.share >= BUSY_SHARE && !fail_point!("busy-store-hurries")
     }

@@ -100,6 +100,11 @@ impl Queue {
         self.places.len()
     }
 
+    /// How many devices say that they have more groups than they may send.
+    pub fn backlog_count(&self) -> usize {
+        self.lines.values().filter(|line| line.backlog > 0).count()
+    }
+
     pub fn has_uploads(&self) -> bool {
         self.upload_lines > 0
     }

@@ -5,6 +5,10 @@
 //!
 //! So the two take turns, as in *deficit round robin*. While uploads wait for a store that is overloaded, each claim that goes on to a seam earns them
 //! credit which no pressure takes back. Once they have earned as much as may be under way, claims wait until some is spent.
+//!
+//! But they wait only once most devices are a whole window behind. A late upload costs no more than a prompt one, while a claim
+//! that is not answered comes back as a pending sale, at several times the cost. Holding claims back in a passing overload
+//! would make it last.
 
 use std::time::Duration;
 

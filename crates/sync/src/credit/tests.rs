@@ -273,6 +273,7 @@ fn a_customers_claim_takes_along_the_top_up_that_would_have_saved_it() {
 fn claims_earn_waiting_uploads_a_share_and_then_wait_until_some_of_it_is_merged() {
     let mut credit = with_backlogs();
     credit.is_overloaded = true;
+    credit.are_most_behind = true;
     let mut under_way = take_all(&mut credit, START);
     let claim = |id| {
         ToServer::Claims(vec![Claim::new(ClaimId(id), "north".parse().unwrap(), "beer", Want::Count(1))])

@@ -1,7 +1,7 @@
 //! Bringing a site's devices to one host: the one that leads the site's seam.
 //!
 //! A sale then reaches the gates, and a grant its till, with one seal and one acknowledgement. And when the servers are
-//! split, the whole site ends up on the side that can elect a leader.
+//! split, the whole site ends up on the side that can elect a leader. Only a leader that is [full](super::loads) shares them out.
 //!
 //! A server only *tells* a device where the lead is, and goes on serving it. The device moves once it has a connection
 //! there. So a device that cannot reach the leader, or whose seam has none, loses nothing.
@@ -13,15 +13,29 @@ use std::collections::BTreeMap;
 
 use seamline_cluster::Current;
 use seamline_core::protocol::ToDevice;
-use seamline_core::{Scope, ServerId, fail_point};
+use seamline_core::{Format, Scope, ServerId, fail_point};
 use seamline_log::Health;
 
+use super::loads::Loads;
 use super::{Phase, Sessions};
 
-/// Nothing is wrong where they are, so devices move at a pace at which their greetings delay no sale.
-const MOVES_PER_TICK: usize = 40;
+/// Where a home's devices should go in one tick.
+#[derive(Default)]
+struct Move {
+    /// If there are several, they share the handshakes.
+    hosts: Vec<ServerId>,
+    /// None goes once so many devices of any homes have been told to.
+    count_max: usize,
+}
 
 impl Sessions {
+    /// Call it at every tick. Returns how busy the store is, if its neighbours are to be told.
+    pub fn note_load(&mut self, current: &Current) -> Option<u8> {
+        // Before format 36 it cannot know how the others are, and so never counts as full.
+        let percent = if current.format() >= Format::V36 { self.credit.load.percent() } else { 0 };
+        self.loads.note_own(percent, current.now)
+    }
+
     /// Tells devices of a better host. `leaders` has each seam's leader, where this server knows of one.
     pub fn follow_leaders(
         &mut self,
@@ -29,20 +43,25 @@ impl Sessions {
         health: &Health,
         current: &Current,
     ) {
-        let me = current.me;
-        let mut better_hosts = BTreeMap::new();
-        let mut moves_left = if health.is_degraded { usize::MAX } else { MOVES_PER_TICK };
+        let (me, devices) = (current.me, self.sessions.len());
+        let (mut moves, mut moved) = (BTreeMap::new(), 0);
         self.health.clone_from(health);
-        for (&id, session) in &mut self.sessions {
+        for (&id, session) in self.sessions.iter_mut().filter(|(_, it)| matches!(it.phase, Phase::Open(_))) {
             let home = session.identity.home;
-            // Every server hosts the root, so devices whose home it is stay spread out, and leave only a degraded server.
+            // Every server hosts the root, so devices whose home it is have no leader to gather at.
             let leader = leaders.get(&home).copied().filter(|&it| it != me && home != current.topology.root);
-            let hosts = better_hosts.entry(home).or_insert_with(|| better(home, leader, health, current));
+            let Move { hosts, count_max } = moves
+                .entry(home)
+                .or_insert_with(|| better((home, leader), health, (&self.loads, devices), current));
             let lead =
                 hosts.get(session.identity.device.0 as usize % hosts.len().max(1)).copied().unwrap_or(me);
-            let is_open = matches!(session.phase, Phase::Open(_));
-            if lead != session.lead && is_open && (moves_left > 0 || lead == me) {
-                moves_left -= usize::from(lead != me);
+            // One that is on its way from a full server is not sent elsewhere each time that two hosts change places.
+            let is_on_its_way = !health.is_degraded
+                && leader != Some(lead)
+                && lead != me
+                && health.is_healthy(session.lead, home);
+            if lead != session.lead && !is_on_its_way && (moved < *count_max || lead == me) {
+                moved += usize::from(lead != me);
                 session.lead = lead;
                 self.outbox.tell_device(id, ToDevice::Lead(lead));
             }
@@ -55,16 +74,30 @@ pub(super) fn is_last_resort(home: Scope, health: &Health, current: &Current) ->
     health.is_cut_off(&current.topology.hosts(home)) && !fail_point!("minority-takes-newcomers")
 }
 
-/// The hosts that would serve a home's devices better than this server. If there are several, they share the handshakes.
-fn better(home: Scope, leader: Option<ServerId>, health: &Health, current: &Current) -> Vec<ServerId> {
+/// The hosts that would serve a home's devices better than this server, which has so many devices in all.
+fn better(
+    (home, leader): (Scope, Option<ServerId>),
+    health: &Health,
+    (loads, devices): (&Loads, usize),
+    current: &Current,
+) -> Move {
     if fail_point!("devices-ignore-the-lead") {
-        return Vec::new();
+        return Move::default();
     }
+    let is_near = |&host: &ServerId| current.topology.are_near(current.me, host);
     let mut hosts = current.topology.hosts(home);
-    hosts.retain(|&host| home != current.topology.root || current.topology.are_near(current.me, host));
+    hosts.retain(|host| home != current.topology.root || is_near(host));
     let refuges = health.refuges(home, &hosts);
     if !refuges.is_empty() {
-        return refuges;
+        return Move { hosts: refuges, count_max: usize::MAX };
     }
-    Vec::from_iter(leader.filter(|&leader| health.takes_devices(leader)))
+    if let Some(leader) = leader.filter(|&leader| health.takes_devices(leader)) {
+        let room = if health.is_degraded { usize::MAX } else { loads.room_at(leader) };
+        if room > 0 {
+            return Move { hosts: vec![leader], count_max: room };
+        }
+    }
+    let others = hosts.into_iter().filter(|host| is_near(host) && health.is_healthy(*host, home));
+    let relief = loads.relief(others, devices, current.now);
+    relief.map_or_else(Move::default, |(host, count_max)| Move { hosts: vec![host], count_max })
 }

@@ -105,6 +105,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("credit-ignores-commit-time", goodput::slow_disks_give_receipts_as_fast_as_sales_are_made, &[Progress]),
     // Uploads have a share of the store's time that claims cannot take.
     Guard::scene("claims-crowd-out-uploads", goodput::starved_servers_keep_their_best_rate_when_offered_ten_times_as_much, &[Progress]),
+    // But claims do not wait for uploads that are only a few seconds late.
+    Guard::scene("late-uploads-stop-claims", goodput::customers_are_answered_while_a_burst_of_uploads_drains, &[Progress]),
+    // A full server sends some of its devices to a neighbour.
+    Guard::scene("full-server-keeps-its-devices", goodput::a_full_leader_shares_its_devices_out_until_it_has_room_again, &[Progress]),
+    // And is not sent them back.
+    Guard::scene("devices-return-to-a-full-server", goodput::a_full_leader_shares_its_devices_out_until_it_has_room_again, &[Progress, Quiet]),
     // They also stretch when all of a region's links are slow.
     Guard::scene("slow-links-stretch-nothing", voters::seams_keep_their_leaders_when_all_neighbours_are_equally_slow, &[Quiet]),
     // A server that hears from nobody takes no new devices, however patient it is.

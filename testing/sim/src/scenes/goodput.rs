@@ -180,3 +180,38 @@ pub(crate) fn starved_servers_keep_their_best_rate_when_offered_ten_times_as_muc
     Rule::Progress
         .require(10 * overloaded >= 9 * best, || format!("{best} receipts a second fell to {overloaded}"))
 }
+
+/// How many tills each server has.
+fn tills_by_server(world: &World) -> Vec<usize> {
+    let count = |id| (0..world.handhelds.len()).filter(|&till| server_of(world, till) == Some(id)).count();
+    world.servers().into_iter().map(count).collect()
+}
+
+/// The site is too much for any one server, and not for the three.
+#[cfg_attr(test, test)]
+pub(crate) fn a_full_leader_shares_its_devices_out_until_it_has_room_again() -> Verdict {
+    let mut market = Market::open(300)?;
+    market.harm_servers(|machine| machine.slowness = 16);
+    market.trade(30, 1100, 50)?;
+    let (takings, tills) = (market.trade(5, 1100, 50)?, tills_by_server(&market.world));
+    Rule::Progress
+        .require(takings.receipts_per_s >= 1120 && tills.iter().all(|&count| count >= 20), || {
+            format!("1,150 sales a second gave {takings:?}, with {tills:?} tills")
+        })?;
+    Rule::Quiet.require(takings.moves <= 20, || format!("the tills do not settle: {takings:?}"))?;
+    market.harm_servers(|machine| machine.slowness = 1);
+    gather(&mut market.world)
+}
+
+/// A burst leaves each till about ten sales behind, and the servers have little time to spare for those.
+#[cfg_attr(test, test)]
+pub(crate) fn customers_are_answered_while_a_burst_of_uploads_drains() -> Verdict {
+    let mut market = Market::open(400)?;
+    market.harm_servers(|machine| machine.slowness = 12);
+    market.trade(2, 700, 150)?;
+    market.trade(2, 3000, 0)?;
+    let sold_before = market.world.oracle.sales.made.len();
+    market.trade(2, 700, 150)?;
+    let sold = market.world.oracle.sales.made.len() - sold_before;
+    Rule::Progress.require(sold >= 150, || format!("{sold} of 300 customers were served"))
+}
