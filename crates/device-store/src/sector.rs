@@ -135,6 +135,10 @@ pub(super) fn settle(file: &File) -> io::Result<()> {
 
 /// The kernel caches a larger write as one piece. Each frame that later overwrote a sector of it would make all of it dirty.
 pub(super) fn write_by_pages(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    // There each call costs more than that would.
+    if seamline_platform::IS_BROWSER {
+        return file.write_all_at(bytes, offset);
+    }
     bytes
         .chunks(PAGE_BYTES)
         .zip((offset..).step_by(PAGE_BYTES))

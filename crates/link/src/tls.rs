@@ -324,7 +324,14 @@ fn agreed(
 pub fn provider() -> Arc<CryptoProvider> {
     // The default's first choice is P-384, which is most of a handshake's cost. It adds nothing to keys of P-256.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
+    let mut provider = CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() };
+    if seamline_platform::IS_BROWSER {
+        // WebAssembly has no instructions for AES.
+        provider
+            .cipher_suites
+            .sort_by_key(|it| it.suite() != rustls::CipherSuite::TLS13_CHACHA20_POLY1305_SHA256);
+    }
+    Arc::new(provider)
 }
 
 fn root_store(root: &[u8]) -> Result<Arc<RootCertStore>, InvalidCredentials> {

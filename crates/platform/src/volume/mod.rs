@@ -4,6 +4,7 @@
 //! That is all that POSIX promises. A file of the pool is emptied, and later used again, only when no name leads to it in
 //! memory or in any table that a crash could bring back, and nobody has it open. So no name ever leads to another file's bytes.
 
+mod pool;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use self::pool::Pool;
 use self::table::Table;
 
 /// A file of the pool. A crash keeps what was flushed, and any part of the rest.
@@ -41,13 +43,13 @@ pub struct Volume<H> {
     names: BTreeMap<PathBuf, Node>,
     table: Table<H>,
     has_changed: bool,
-    pool: Vec<Pooled<H>>,
+    pool: Pool<H>,
+    /// By place in the pool.
+    uses: Vec<Use>,
 }
 
-struct Pooled<H> {
-    handle: H,
-    /// Asking a browser for it takes as long as a read.
-    bytes: u64,
+#[derive(Default)]
+struct Use {
     opens: usize,
     /// Whether a table that a crash could bring back may name it.
     may_be_named: bool,
@@ -58,14 +60,15 @@ struct Pooled<H> {
 impl<H: Handle> Volume<H> {
     /// The first two handles keep the table, and the rest are the pool.
     pub fn open(mut handles: Vec<H>) -> io::Result<Self> {
-        let pool = handles.split_off(2).into_iter().map(Pooled::new).collect::<io::Result<Vec<_>>>()?;
+        let pooled = handles.split_off(2);
         let (table, names) = Table::open(handles)?;
         let is_new = names.is_none();
         let names: BTreeMap<_, _> = names.unwrap_or_else(|| [(PathBuf::new(), ROOT)].into());
-        let mut volume = Self { names, table, has_changed: is_new, pool };
+        let mut volume = Self { names, table, has_changed: is_new, pool: Pool::new(), uses: Vec::new() };
+        pooled.into_iter().try_for_each(|handle| volume.extend(handle))?;
         // A new volume saves its table before any file is written.
         let is_lost = is_new && volume.used_bytes() > 0;
-        if is_lost || volume.named().last().is_some_and(|last| *last >= volume.pool.len()) {
+        if is_lost || volume.named().last().is_some_and(|last| *last >= volume.uses.len()) {
             return Err(io::Error::new(ErrorKind::InvalidData, "the browser has lost some of its files"));
         }
         volume.sync_names()?;
@@ -75,12 +78,13 @@ impl<H: Handle> Volume<H> {
 
     /// Adds an empty file to the pool.
     pub fn extend(&mut self, handle: H) -> io::Result<()> {
-        self.pool.push(Pooled::new(handle)?);
+        self.pool.push(handle)?;
+        self.uses.push(Use::default());
         Ok(())
     }
 
     pub fn handles(&self) -> usize {
-        2 + self.pool.len()
+        2 + self.uses.len()
     }
 
     /// How many more files it can create.
@@ -89,7 +93,7 @@ impl<H: Handle> Volume<H> {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.pool.iter().map(|file| file.bytes).sum()
+        self.pool.used_bytes()
     }
 
     pub fn find(&self, path: &Path) -> io::Result<Node> {
@@ -111,7 +115,7 @@ impl<H: Handle> Volume<H> {
         let place = self.free().next().ok_or(ErrorKind::StorageFull)?;
         // Or a crash could bring back its last bytes under the new name.
         self.set_bytes(place, 0)?;
-        self.pool[place].handle.flush()?;
+        self.pool.flush(place)?;
         Ok(self.insert(path, Some(place), now_unix_ms))
     }
 
@@ -158,9 +162,10 @@ impl<H: Handle> Volume<H> {
     /// Makes every name durable.
     pub fn sync_names(&mut self) -> io::Result<()> {
         if self.has_changed {
+            self.pool.write_out()?;
             // A save that fails may yet have reached the disk.
             for place in self.named() {
-                self.pool[place].may_be_named = true;
+                self.uses[place].may_be_named = true;
             }
             self.table.save(&self.names)?;
             self.has_changed = false;
@@ -171,49 +176,37 @@ impl<H: Handle> Volume<H> {
 
     /// Keeps a file's bytes until it is [released](Self::release), even if it loses its name.
     pub fn retain(&mut self, place: usize) {
-        self.pool[place].opens += 1;
+        self.uses[place].opens += 1;
     }
 
     pub fn release(&mut self, place: usize) {
-        self.pool[place].opens -= 1;
-        if !self.pool[place].may_be_named {
+        self.uses[place].opens -= 1;
+        self.pool.write_out().ok();
+        if !self.uses[place].may_be_named {
             self.empty_free_files();
         }
     }
 
     pub fn bytes(&self, place: usize) -> u64 {
-        self.pool[place].bytes
+        self.pool.bytes(place)
     }
 
-    pub fn read(&self, place: usize, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let file = &self.pool[place];
-        if offset >= file.bytes || buffer.is_empty() { Ok(0) } else { file.handle.read(buffer, offset) }
+    pub fn read(&mut self, place: usize, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.pool.read(place, buffer, offset)
     }
 
     pub fn write(&mut self, place: usize, bytes: &[u8], offset: u64) -> io::Result<()> {
-        if bytes.is_empty() {
-            return Ok(());
-        }
-        let file = &mut self.pool[place];
-        let outcome = file.handle.write(bytes, offset);
-        file.bytes = match outcome {
-            Ok(()) => file.bytes.max(offset + bytes.len() as u64),
-            Err(_) => file.handle.bytes()?,
-        };
-        outcome
+        self.pool.write(place, bytes, offset)
     }
 
     pub fn set_bytes(&mut self, place: usize, bytes: u64) -> io::Result<()> {
-        let file = &mut self.pool[place];
-        let outcome = file.handle.set_bytes(bytes);
-        file.bytes = if outcome.is_ok() { bytes } else { file.handle.bytes()? };
-        outcome
+        self.pool.set_bytes(place, bytes)
     }
 
     /// Makes a file's bytes durable, and if it is new its name too.
     pub fn sync(&mut self, place: usize) -> io::Result<()> {
-        self.pool[place].handle.flush()?;
-        if self.pool[place].is_name_saved { Ok(()) } else { self.sync_names() }
+        self.pool.flush(place)?;
+        if self.uses[place].is_name_saved { Ok(()) } else { self.sync_names() }
     }
 
     fn check_new_name(&self, path: &Path) -> io::Result<()> {
@@ -239,13 +232,13 @@ impl<H: Handle> Volume<H> {
 
     fn free(&self) -> impl Iterator<Item = usize> {
         let named = self.named();
-        let unused = self.pool.iter().enumerate().filter(|(_, file)| file.opens == 0 && !file.may_be_named);
+        let unused = self.uses.iter().enumerate().filter(|(_, file)| file.opens == 0 && !file.may_be_named);
         unused.map(|(place, _)| place).filter(move |place| !named.contains(place))
     }
 
     fn note_saved(&mut self) {
         let named = self.named();
-        for (place, file) in self.pool.iter_mut().enumerate() {
+        for (place, file) in self.uses.iter_mut().enumerate() {
             file.is_name_saved = named.contains(&place);
             file.may_be_named = file.is_name_saved;
         }
@@ -254,14 +247,8 @@ impl<H: Handle> Volume<H> {
 
     /// A failure only keeps the room until the next try.
     fn empty_free_files(&mut self) {
-        for place in Vec::from_iter(self.free().filter(|place| self.pool[*place].bytes > 0)) {
+        for place in Vec::from_iter(self.free().filter(|place| self.bytes(*place) > 0)) {
             self.set_bytes(place, 0).ok();
         }
-    }
-}
-
-impl<H: Handle> Pooled<H> {
-    fn new(handle: H) -> io::Result<Self> {
-        Ok(Self { bytes: handle.bytes()?, handle, opens: 0, may_be_named: false, is_name_saved: false })
     }
 }

@@ -91,7 +91,7 @@ fn create(volume: &mut Volume<Simulated>, name: &str) -> io::Result<(usize, Node
     volume.write(place, &node.inode.to_le_bytes(), 0).map(|()| (place, node))
 }
 
-fn contents(volume: &Volume<Simulated>, place: usize) -> Vec<u8> {
+fn contents(volume: &mut Volume<Simulated>, place: usize) -> Vec<u8> {
     let mut bytes = vec![0; volume.bytes(place) as usize];
     volume.read(place, &mut bytes, 0).unwrap();
     bytes
@@ -134,8 +134,8 @@ fn a_crash_leaves_the_names_of_some_moment_since_the_last_sync_and_each_with_its
             volume = disk.mount().unwrap();
             assert!(allowed.contains(&volume.names), "seed {seed}");
             allowed = vec![volume.names.clone()];
-            for node in volume.names.values() {
-                let Some(found) = node.place.map(|place| contents(&volume, place)) else { continue };
+            for node in volume.names.clone().values() {
+                let Some(found) = node.place.map(|place| contents(&mut volume, place)) else { continue };
                 let is_unsaved = found.is_empty() && !synced.contains(&node.inode);
                 assert!(is_unsaved || found == node.inode.to_le_bytes(), "seed {seed}");
             }
@@ -163,7 +163,7 @@ fn a_file_that_is_removed_while_open_keeps_its_bytes_and_its_place_until_it_is_c
     volume.retain(place);
     volume.remove(Path::new("log")).unwrap();
     assert_ne!(create(&mut volume, "log").unwrap().0, place);
-    assert_eq!(contents(&volume, place), node.inode.to_le_bytes());
+    assert_eq!(contents(&mut volume, place), node.inode.to_le_bytes());
     let spare = volume.spare();
     volume.release(place);
     assert_eq!((volume.bytes(place), volume.spare()), (0, spare + 1));
@@ -189,6 +189,50 @@ fn files_whose_names_are_lost_are_refused_and_not_emptied() {
     disk.0.borrow_mut().files[..2].iter_mut().for_each(|(shown, _)| shown.fill(0));
     assert_eq!(disk.mount().err().unwrap().kind(), ErrorKind::InvalidData);
     assert_eq!(disk.0.borrow().files[2 + place].0.len(), 8);
+}
+
+#[test]
+fn reads_show_every_write_and_a_kill_leaves_the_writes_up_to_some_point_since_the_last_sync() {
+    for seed in 0..100 {
+        let (mut random, disk) = (ChaCha8Rng::seed_from_u64(seed), Shared::default());
+        let mut volume = disk.mount().unwrap();
+        let places = ["one", "other"].map(|name| create(&mut volume, name).unwrap().0);
+        let mut model = places.map(|place| contents(&mut volume, place));
+        let (mut moments, mut ends) = (vec![model.clone()], [0; 2]);
+        for _ in 0..200 {
+            let (file, count) = (usize::from(random.random_ratio(1, 5)), random.random_range(1..40));
+            let (place, bytes) = (places[file], &mut model[file]);
+            let start = if random.random_ratio(1, 4) { random.random_range(0..300) } else { ends[file] };
+            ends[file] = start + count;
+            match random.random_range(0..20) {
+                0 => {
+                    volume.set_bytes(place, start as u64).unwrap();
+                    bytes.resize(start, 0);
+                }
+                1 => {
+                    volume.sync(place).unwrap();
+                    moments.clear();
+                }
+                2..10 => {
+                    let written = vec![random.random(); count];
+                    volume.write(place, &written, start as u64).unwrap();
+                    bytes.resize(bytes.len().max(start + count), 0);
+                    bytes[start..start + count].copy_from_slice(&written);
+                }
+                _ => {
+                    let mut read = vec![0; count];
+                    let count = volume.read(place, &mut read, start as u64).unwrap();
+                    assert!(
+                        read[..count].iter().eq(bytes.iter().skip(start).take(read.len())),
+                        "seed {seed}"
+                    );
+                }
+            }
+            moments.push(model.clone());
+            let left = places.map(|place| disk.0.borrow().files[2 + place].0.clone());
+            assert!(moments.contains(&left), "seed {seed}");
+        }
+    }
 }
 
 #[test]
