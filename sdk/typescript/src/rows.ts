@@ -15,7 +15,6 @@ export type Key<Rows> = keyof Rows & string;
 export type Under<Rows, Prefix extends string> = `${Prefix}${string}` extends keyof Rows ? Rows[`${Prefix}${string}`] : Json;
 
 type RawValue = string | { hex: string };
-/** @internal */
 export interface RawRow {
   scope: string;
   key: string;

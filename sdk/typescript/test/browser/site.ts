@@ -6,7 +6,7 @@ import { readFile } from "node:fs/promises";
 import { type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname } from "node:path";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import type { Page } from "puppeteer-core";
 import type * as sdk from "../../src/browser/page.js";
 import { directory } from "../cluster.js";
@@ -79,13 +79,15 @@ export class Site implements AsyncDisposable {
 
 /** A test in each browser, with a site of its own. */
 export function inBrowsers(name: string, body: (site: Site) => Promise<void>, timeout = 15 * 60_000): void {
-  for (const kind of KINDS) {
-    test(`${kind}: ${name}`, { timeout }, async (context) => {
-      const site = await Site.start(kind);
-      context.after(() => site[Symbol.asyncDispose]());
-      await body(site);
-    });
-  }
+  describe(name, { concurrency: true }, () => {
+    for (const kind of KINDS) {
+      test(kind, { timeout }, async (context) => {
+        const site = await Site.start(kind);
+        context.after(() => site[Symbol.asyncDispose]());
+        await body(site);
+      });
+    }
+  });
 }
 
 /** Opens the device "till" as the page's `device`, in the worker of `own-worker.ts` if that is asked for. */
