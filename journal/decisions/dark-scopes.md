@@ -32,6 +32,20 @@ The last row had a second cause. A best-seller whose keeper was well sold out du
 
 Seed 5663593 was also run whole with the third row's build. The host took 2,318 s of its cores, and it missed every limit but that on leaks, so it says nothing.
 
+## Measured
+
+`seamline-lab run workloads/region-down.toml --server-cores 0-17 --seed N` at `351e64b0`, on an AMD EPYC with 32 virtual cores, without link-time optimisation. No run had a violation or a leaked unit.
+
+| seed | 3516400 | 3516401 | 3516402 | limit |
+| --- | ---: | ---: | ---: | ---: |
+| `outage_receipt_p99_ms` | 2,371 | 2,384 | 2,379 | 5,000 |
+| `other_regions_p99_ms` | 114 | 173 | 121 | 300 |
+| `outage_visible_s` | 6.0 | 5.0 | 4.7 | 15 |
+| `false_refusals`, % | 3.0 | 1.4 | 1.1 | |
+| servers short of CPU, % | 4.0 | 2.9 | 12.0 | 5 |
+
+The lab counts the third as a miss, for its servers' CPU. The three seeds that had missed were not run whole again, and these worlds seem milder: one of those had 32% of false refusals. For the second cause there is a scene, in which a customer waits 3.6 s without the fix and under 0.4 s with it.
+
 ## What stays
 
 - **False refusals.** Units that a dead region keeps or holds cannot be sold, and the lab counts every customer who is turned away from them. That is a quarter of all requests in the small copy, where it was 45%. The workload has no limit on it.

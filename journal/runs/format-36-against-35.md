@@ -36,4 +36,4 @@ Servers write about a fifth more. We guess that far hosts are why. With six serv
 | `false_refusals` | **19.9%** | none in this workload |
 | tap to gate outside the fault, p50; p99, ms | 75; 194 | |
 
-**Other regions' worst five seconds miss by far.** The record was not kept, and the cause is not known.
+**Other regions' worst five seconds miss by far.** The record was not kept, and the cause was [found later](../decisions/dark-scopes.md).
