@@ -32,7 +32,11 @@ pub(super) fn take(database: &Database, database_path: &Path) -> io::Result<()> 
     Ok(())
 }
 
-/// Gives the room back. Returns whether there was any.
+/// Gives the room back, and that of the SQL tables. Returns whether there was any.
 pub(super) fn release(database_path: &Path) -> bool {
-    fs::remove_file(database_path.with_file_name(FILE_NAME)).is_ok()
+    fs::remove_file(database_path.with_file_name(FILE_NAME)).is_ok() | release_tables(database_path)
+}
+
+pub(super) fn release_tables(database_path: &Path) -> bool {
+    super::table_files::delete(&database_path.with_file_name(""))
 }

@@ -102,6 +102,22 @@ impl From<seamline_device_store::Error> for Error {
     }
 }
 
+impl From<seamline_tables::Error> for Error {
+    fn from(error: seamline_tables::Error) -> Self {
+        use seamline_tables::Error as Tables;
+        match error {
+            Tables::Refused(reason) => Self::InvalidArgument(reason),
+            Tables::NoTable(_) => Self::InvalidArgument(format!("{error}: declare it first")),
+            Tables::Stopped => Self::InvalidArgument(format!(
+                "the query took over {} seconds: give it an index, or ask for less",
+                seamline_tables::QUERY_TIME_MAX.as_secs()
+            )),
+            Tables::Full => StorageError::Full.into(),
+            Tables::Broken(_) => StorageError::Failed(error.to_string()).into(),
+        }
+    }
+}
+
 impl From<Malformed> for Error {
     fn from(error: Malformed) -> Self {
         Self::Storage(error.into())

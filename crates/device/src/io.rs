@@ -159,6 +159,10 @@ impl<S: Storage> Io<S> {
         self.is_sync_wanted = true;
     }
 
+    pub fn is_sync_wanted(&self) -> bool {
+        self.is_sync_wanted
+    }
+
     /// Whether a sync is wanted. If so, the caller must start one.
     pub fn take_sync_request(&mut self) -> bool {
         if self.is_read_only {

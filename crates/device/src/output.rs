@@ -58,6 +58,8 @@ pub enum Signal {
     Offers,
     /// See [`crate::Replica::is_ending_shift`].
     ShiftEnded,
+    /// The declared tables may have something to take in.
+    Tables,
     /// See [`crate::Replica::check_running`].
     Stopped,
 }

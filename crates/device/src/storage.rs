@@ -24,6 +24,8 @@ pub(crate) enum Table {
     Moved = b'J',
     /// The key with which a move has applied for its new certificate.
     NextKey = b'K',
+    /// The declared tables, and the keys that have changed since they were last brought up to date.
+    Trail = b'L',
     /// What the device can neither bring back nor list. Only a database of an earlier release lacks it.
     Blanks = b'M',
     /// The last count of enrolments that a server has told, with its incarnation.

@@ -163,6 +163,9 @@ impl<S: Storage> Replica<S> {
         if self.syncs.pace.due_at().is_some_and(|at| at <= now) {
             self.io.want_sync();
         }
+        if self.io.is_sync_wanted() && self.outbox.can_sync(now) {
+            self.extend_trail();
+        }
         let was_backlogged = self.io.is_backlogged();
         if let Some(disk_syncs) = self.outbox.ask_for_sync(now, &mut self.io) {
             self.view.begin_sync();

@@ -1,7 +1,7 @@
 //! What a sync does to a device's files, away from the replica.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use seamline_device_store::{CopiedGroup, Disk, SecondCopy, Store, Written};
@@ -13,6 +13,7 @@ use crate::{GroupNumber, Storage, StorageError, SyncFailure, Witness};
 pub(super) struct Files {
     second_copy: Mutex<SecondCopy>,
     pub disk: Disk,
+    pub directory: PathBuf,
 }
 
 impl Files {
@@ -22,7 +23,7 @@ impl Files {
             Ok(number < first_uncovered || store.get(key)?.as_ref() == Some(value))
         })?;
         second_copy.expect(uncopied(store, first_uncovered, &copied)?);
-        Ok(Self { second_copy: Mutex::new(second_copy), disk })
+        Ok(Self { second_copy: Mutex::new(second_copy), disk, directory: directory.into() })
     }
 
     /// Saves all that had been `written`, and then copies the `groups` among that.

@@ -31,9 +31,12 @@ mod recheck;
 mod reservations;
 mod rest;
 mod shared;
+mod sql;
 mod stock;
 mod stopwatch;
 mod summaries;
+mod table_file;
+mod tables;
 mod untold;
 
 pub use device::{Commit, Device, Fetched};
@@ -43,4 +46,5 @@ pub use live::{LiveQuery, Part};
 pub use lookout::Lookout;
 pub use open::{Options, Salvage};
 pub use reads_under_way::ReadsUnderWay;
+pub use sql::LiveSql;
 pub use stock::StockChanges;

@@ -34,4 +34,4 @@ use unsynced::Unsynced;
 use crate::{Entry, Kind};
 
 /// A row's scope and key.
-type Place = (seamline_core::Scope, String);
+pub(crate) type Place = (seamline_core::Scope, String);

@@ -65,6 +65,8 @@ struct Query {
     /// During a reset, the shapes still to be scanned, each with the last key that was.
     unscanned: Vec<(Shape, Option<String>)>,
     gathered: BTreeMap<Place, Row>,
+    /// Whether it is a declared table's. Nobody is waiting for its changes, so they hasten no sync.
+    is_passive: bool,
 }
 
 impl Queries {
@@ -76,12 +78,30 @@ impl Queries {
         QueryId(self.made)
     }
 
+    pub fn add_passive(&mut self, shapes: Vec<Shape>) -> QueryId {
+        let id = self.add(shapes);
+        self.queries.entry(id).and_modify(|query| query.is_passive = true);
+        id
+    }
+
+    pub fn is_passive(&self, id: QueryId) -> bool {
+        self.queries.get(&id).is_some_and(|query| query.is_passive)
+    }
+
+    /// For a consumer that reads the rows itself: the keys that have changed since it last asked, or none if any may have.
+    pub fn take_stale(&mut self, id: QueryId) -> Option<BTreeSet<Place>> {
+        let query = self.queries.get_mut(&id)?;
+        let mut stale = mem::take(&mut query.stale);
+        stale.extend(mem::take(&mut query.gathered).into_keys());
+        (!mem::take(&mut query.reset)).then_some(stale)
+    }
+
     pub fn remove(&mut self, id: QueryId) {
         self.queries.remove(&id);
     }
 
     pub fn cover(&self, scope: Scope, key: &str) -> bool {
-        self.queries.values().any(|query| query.covers(scope, key))
+        self.queries.values().any(|query| !query.is_passive && query.covers(scope, key))
     }
 
     pub fn take_news(&mut self) -> BTreeSet<QueryId> {
@@ -172,7 +192,8 @@ impl Query {
 
     fn start_over(&mut self) {
         let unscanned = self.shapes.iter().map(|shape| (shape.clone(), None)).collect();
-        *self = Self { shapes: mem::take(&mut self.shapes), reset: true, unscanned, ..Self::default() };
+        let (shapes, is_passive) = (mem::take(&mut self.shapes), self.is_passive);
+        *self = Self { shapes, reset: true, unscanned, is_passive, ..Self::default() };
     }
 
     fn step(&mut self, view: &View<'_>, watched: &Shapes) -> Result<QueryStep, Error> {

@@ -229,7 +229,7 @@ impl<'a> View<'a> {
 
     /// Looks at the next `limit` keys, removed ones included, so that its work is bounded. Returns the rows
     /// among them, and the last key if there may be more.
-    pub(super) fn page(
+    pub(crate) fn page(
         &self,
         scope: Scope,
         prefix: &str,
