@@ -87,7 +87,7 @@
         <groupId>org.jetbrains.kotlin</groupId>
         <artifactId>kotlin-maven-plugin</artifactId>
         <version>${kotlin.version}</version>
-        <!-- For the tests' @Serializable classes. An app needs it for its own. -->
+        <!-- For the @Serializable classes here. An app needs it only for its own. -->
         <configuration>
           <compilerPlugins>
             <plugin>kotlinx-serialization</plugin>

@@ -100,6 +100,7 @@ mod stolen_tills;
 mod strangers;
 mod summaries;
 mod syncing;
+mod tables;
 mod takings;
 mod tampering;
 mod true_answers;

@@ -31,6 +31,17 @@ pub enum Op {
         scope: Option<Scope>,
         prefix: Option<String>,
     },
+    DeclareTable(seamline_device::Table),
+    DropTable {
+        name: String,
+    },
+    Sql(seamline_device::Sql),
+    WatchSql(seamline_device::Sql),
+    CancelSql {
+        request: Value,
+    },
+    DeclareBooks(seamline_tickets::BookTables),
+    Orders(seamline_tickets::Orders),
     Status {},
     Sync {
         #[serde(default)]
@@ -534,6 +545,9 @@ impl Op {
     fn default_timeout(&self) -> Duration {
         match self {
             Self::Fetch(_)
+            | Self::Sql(_)
+            | Self::Orders(_)
+            | Self::DeclareBooks(_)
             | Self::Stock { .. }
             | Self::Catalog { .. }
             | Self::HeldBy { .. }

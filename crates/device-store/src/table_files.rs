@@ -1,9 +1,9 @@
 //! Where a device keeps its SQL tables. They can be computed again, so they are the first thing to go when the disk is full.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+
+use seamline_platform::fs::{self, File, OpenOptionsExt};
 
 /// Their SQLite database.
 pub fn path(directory: &Path) -> PathBuf {
@@ -17,7 +17,7 @@ pub fn log_path(directory: &Path) -> PathBuf {
 
 /// Makes an empty database, for its owner alone. SQLite gives its other files the same permissions.
 pub fn create(directory: &Path) -> io::Result<()> {
-    File::options().write(true).create_new(true).mode(0o600).open(path(directory)).map(drop)
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path(directory)).map(drop)
 }
 
 /// Frees their room at once, even if connections have them open. Returns whether there was any.

@@ -109,7 +109,7 @@ impl From<seamline_tables::Error> for Error {
             Tables::Refused(reason) => Self::InvalidArgument(reason),
             Tables::NoTable(_) => Self::InvalidArgument(format!("{error}: declare it first")),
             Tables::Stopped => Self::InvalidArgument(format!(
-                "the query took over {} seconds: give it an index, or ask for less",
+                "the query took over {} seconds, or in some browsers 2: give it an index, or ask for less",
                 seamline_tables::QUERY_TIME_MAX.as_secs()
             )),
             Tables::Full => StorageError::Full.into(),

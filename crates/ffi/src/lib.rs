@@ -8,7 +8,7 @@
 //! | file | what is in it |
 //! | --- | --- |
 //! | `loan` | how a foreign closure borrows a transaction: the one subtle part |
-//! | `device`, `rows`, `queries` | the store |
+//! | `device`, `rows`, `queries`, `sql` | the store |
 //! | `limited` | limited transactions, rights and stock |
 //! | `tickets`, `orders`, `payments`, `catalog`, `reservations` | tills and gates, and what they read |
 
@@ -23,6 +23,7 @@ mod payments;
 mod queries;
 mod reservations;
 mod rows;
+mod sql;
 mod tickets;
 
 uniffi::setup_scaffolding!("seamline");

@@ -70,6 +70,7 @@ impl Reader {
         };
         self.0.progress_handler(STRIDE, Some(handler))?;
         let rows = self.run(query);
+        self.0.progress_handler(0, None::<fn() -> bool>)?;
         if is_too_large.load(Ordering::Relaxed) {
             let megabytes = WORKING_BYTES_MAX >> 20;
             return Err(Error::Refused(format!(

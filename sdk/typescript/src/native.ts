@@ -91,6 +91,11 @@ export class Native {
     while (this.#queued.size > 0) await new Promise((wake) => setTimeout(wake, 1));
   }
 
+  /** For a request that another will name. */
+  newId(): number {
+    return ++this.#lastId;
+  }
+
   /** Makes a request that takes no waiting. */
   now<T>(request: Request, closure?: Closure<unknown>): T {
     if ("call" in request && READS.includes(request.call as string)) this.#blockUntilNoneIsQueued();

@@ -4,10 +4,11 @@ import type { Device } from "./device.js";
 import { SeamlineError } from "./errors.js";
 import { type Native, WAIT_MAX_MS } from "./native.js";
 import { Handle } from "./queries.js";
+import { type BookTables, type OrderPage, type OrdersOptions, askUnlessAborted } from "./sql.js";
 import type { Stream } from "./stream.js";
 import type * as tickets from "./tickets-types.js";
 import { editsOf } from "./transaction.js";
-import type { Refused, Timeout } from "./types.js";
+import type { Refused, Shape, Timeout } from "./types.js";
 
 /** An id for a sale, a scan or a note that no other will have. */
 export function randomName(): string {
@@ -155,6 +156,16 @@ export class Till {
     // JSON drops what is undefined, and fewer fields match more people.
     const fields = Object.entries<string | undefined>(options.matching ?? {}).map(([field, text]) => [field, text ?? ""]);
     return this.#native.ask({ ...options, op: "erase", sale, matching: Object.fromEntries(fields) });
+  }
+
+  /** Watches some of its home's books, and declares their SQL tables. It resolves to the shapes that it watches, once they are held. */
+  async declareBooks(tables?: BookTables): Promise<Shape[]> {
+    return (await this.#native.ask<{ shapes: Shape[] }>({ ...tables, op: "declare_books" })).shapes;
+  }
+
+  /** A page of the orders in those tables, newest first. It needs no network. */
+  orders(options?: OrdersOptions): Promise<OrderPage> {
+    return askUnlessAborted(this.#native, { op: "orders" }, options);
   }
 
   /** Finds orders by parts of a customer's name or address. Those that are not watched are read from a server. */

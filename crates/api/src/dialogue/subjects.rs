@@ -62,6 +62,10 @@ impl Dialogue {
 
             Op::Sync { .. }
             | Op::Fetch(_)
+            | Op::Sql(_)
+            | Op::WatchSql(_)
+            | Op::CancelSql { .. }
+            | Op::Orders(_)
             | Op::Items(_)
             | Op::SeatMap(_)
             | Op::Stock { .. }

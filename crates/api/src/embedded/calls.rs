@@ -35,6 +35,7 @@ pub struct Calls {
 
 enum Handle {
     Live { query: Mutex<LiveQuery>, dropped: Notify },
+    LiveSql { query: Mutex<seamline_device::LiveSql>, dropped: Notify },
     Index(Index),
     Customers(OrdersByCustomer),
 }
@@ -64,6 +65,7 @@ enum Call {
     Ticket { sale: SaleName, day: Name },
 
     Live { shapes: Vec<Shape> },
+    LiveSql(seamline_device::Sql),
     Index { shape: Shape },
     OrdersByCustomer { field: String, day: Name, stall: Option<Name> },
     Use { handle: i64, key: Option<String>, prefix: Option<String> },
@@ -184,6 +186,10 @@ impl Calls {
 
             Call::Live { shapes } => self
                 .keep(id, Handle::Live { query: Mutex::new(device.live(shapes)?), dropped: Notify::new() }),
+            Call::LiveSql(sql) => self.keep(
+                id,
+                Handle::LiveSql { query: Mutex::new(device.live_sql(sql)), dropped: Notify::new() },
+            ),
             Call::Index { shape } => {
                 // If the closure throws, the SDK fails every lookup from then on.
                 let keys = move |entry: &_| serde_json::from_str(&closure::run(id, &row(entry)).ok()?).ok();
@@ -201,7 +207,7 @@ impl Calls {
                 handle.ok_or_else(|| Failure::new(Code::NotFound, "it is closed"))?.ask(key, prefix).await
             }
             Call::Drop { handle } => {
-                if let Some(Handle::Live { dropped, .. }) =
+                if let Some(Handle::Live { dropped, .. } | Handle::LiveSql { dropped, .. }) =
                     self.handles.borrow_mut().remove(&handle).as_deref()
                 {
                     dropped.notify_waiters();
@@ -228,6 +234,11 @@ impl Handle {
                     let changes = changes?;
                     json!({ "reset": changes.reset, "rows": show::list(&changes.entries, row) })
                 }
+            },
+            (Self::LiveSql { query, dropped }, ..) => tokio::select! {
+                biased;
+                () = dropped.notified() => Value::Null,
+                rows = async { query.lock().await.next().await.map(|rows| json!(rows)) } => rows?,
             },
             (Self::Index(index), Some(key), _) => show::list(&index.find(&key).await?, row),
             (Self::Index(index), _, Some(prefix)) => {

@@ -6,7 +6,7 @@
 //! It reads a few rows at a time, and commits and cuts run in between. Each row that changes after it was read is read
 //! again. So at any instant when it is not behind, the steps so far make the tables exactly the view of that instant.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use seamline_core::Shape;
 use seamline_tables::{Derive, Step, Unit};
@@ -138,12 +138,12 @@ fn read_again(
         && let Some((scope, key)) = stale.pop_first()
     {
         let Some(Unit { owner, prefix }) = derive.unit(scope, &key) else { continue };
-        if !units.contains_key(&owner) {
+        if let btree_map::Entry::Vacant(unit) = units.entry(owner) {
             let rows = match prefix {
                 Some(prefix) => view.scan(scope, &prefix)?,
                 None => Vec::from_iter(view.entry(scope, &key)?),
             };
-            units.insert(owner, rows);
+            unit.insert(rows);
         }
     }
     Ok(units.into_iter().collect())

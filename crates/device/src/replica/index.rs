@@ -24,7 +24,9 @@ const BY_KEY: &str = "SELECT key FROM filed WHERE under = ?1 ORDER BY key";
 /// No UTF-8 has the byte 0xFF.
 const BY_PREFIX: &str = "SELECT key FROM filed WHERE under >= ?1 AND under < ?1 || x'FF' ORDER BY under, key";
 
-struct KeysOf(Box<dyn Fn(&Entry) -> Vec<String> + Send>);
+type Function = dyn Fn(&Entry) -> Vec<String> + Send;
+
+struct KeysOf(Box<Function>);
 
 /// The state of one index. Apps use [`crate::Index`].
 pub struct Indexer {

@@ -132,6 +132,10 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    pub(crate) fn lacks_a_recipe(&self) -> bool {
+        self.declared_tables().any(|it| derive(it, provided_for(it, &self.tables.provided)).is_none())
+    }
+
     /// Goes on from a file that has just been opened. Returns whether any of it is of use.
     pub(crate) fn resume_tables(&mut self, label: Label) -> bool {
         let stale = self.tables.trail.take_inherited(label.mark);

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use seamline_core::Shape;
-use seamline_tables::{self as tables, QUERY_TIME_MAX, Rows, Source, Sql};
+use seamline_platform::task::give_way;
+use seamline_platform::time::Instant;
+use seamline_tables::{Error as TablesError, QUERY_TIME_MAX, Rows, Source, Sql};
 
-use super::table_file::Readers;
+use super::tables::Tables;
 use super::{Device, LiveQuery};
 use crate::{Error, Signal};
 
@@ -69,55 +71,54 @@ impl Device {
         }
     }
 
+    /// Catching up and asking share one job, since a hop between threads costs as much as either.
     async fn run_sql(&self, query: &Sql) -> Result<Run, Error> {
         // In a forked child, the tables' locks may never be released.
         self.shared().lock().open_replica()?;
-        let mut failure = Error::Busy;
-        for _ in 0..TRIES {
-            let (readers, changes) = self.tables().current().await?;
-            let began_at = Instant::now();
-            let run = |rows| Ok(Run { rows, changes, time: began_at.elapsed() });
-            let error = match self.ask_readers(readers.clone(), query.clone()).await? {
-                Ok(rows) => return run(Ok(rows)),
-                Err(error) => error,
-            };
-            self.tables().check_open()?;
-            failure = match &error {
-                tables::Error::NoTable(name) => {
-                    match self.shared().look(|replica| Ok::<_, Error>(replica.why_unbuilt(name)))? {
-                        Some(Error::Busy) => Error::Busy,
-                        why => return run(Err(why.unwrap_or_else(|| error.into()))),
-                    }
-                }
-                tables::Error::Broken(_) | tables::Error::Full => {
-                    self.tables().discard(readers).await?;
-                    error.into()
-                }
-                tables::Error::Refused(_) | tables::Error::Stopped => return Err(error.into()),
-            };
-        }
-        Err(failure)
-    }
-
-    async fn ask_readers(
-        &self,
-        readers: Arc<Readers>,
-        query: Sql,
-    ) -> Result<Result<Rows, tables::Error>, Error> {
         let turn = self.tables().turns.clone().acquire_owned().await;
         self.tables().check_open()?;
+        self.tables().begin_upkeep();
         let cancellation = Cancellation::default();
-        let (tables, is_cancelled) = (self.tables().clone(), cancellation.0.clone());
-        let ask = move |_: &_| {
-            let (_turn, began_at) = (turn, Instant::now());
-            readers.ask(&query, move || {
-                is_cancelled.load(Ordering::Relaxed)
-                    || tables.check_open().is_err()
-                    || began_at.elapsed() > QUERY_TIME_MAX
-            })
+        let (tables, query, is_cancelled) = (self.tables().clone(), query.clone(), cancellation.0.clone());
+        let job = move |_: &_| {
+            let _turn = turn;
+            run(&tables, &query, &is_cancelled)
         };
-        self.tables().off_thread(ask).await
+        self.tables().off_thread(job).await?
     }
+}
+
+fn run(tables: &Arc<Tables>, query: &Sql, is_cancelled: &Arc<AtomicBool>) -> Result<Run, Error> {
+    let mut failure = Error::Busy;
+    for _ in 0..TRIES {
+        let (readers, changes) = tables.current()?;
+        let (began_at, watched) = (Instant::now(), (tables.clone(), is_cancelled.clone()));
+        let must_stop = move || {
+            let (tables, is_cancelled) = &watched;
+            !give_way()
+                || is_cancelled.load(Ordering::Relaxed)
+                || tables.check_open().is_err()
+                || began_at.elapsed() > QUERY_TIME_MAX
+        };
+        let run = |rows| Ok(Run { rows, changes, time: began_at.elapsed() });
+        let error = match readers.ask(query, must_stop) {
+            Ok(rows) => return run(Ok(rows)),
+            Err(error) => error,
+        };
+        tables.check_open()?;
+        failure = match &error {
+            TablesError::NoTable(name) => match tables.shared.lock().open_replica()?.why_unbuilt(name) {
+                Some(Error::Busy) => Error::Busy,
+                why => return run(Err(why.unwrap_or_else(|| error.into()))),
+            },
+            TablesError::Broken(_) | TablesError::Full => {
+                tables.discard(&readers);
+                error.into()
+            }
+            TablesError::Refused(_) | TablesError::Stopped => return Err(error.into()),
+        };
+    }
+    Err(failure)
 }
 
 impl LiveSql {

@@ -2,15 +2,17 @@
 //!
 //! All of this blocks, and none of it holds the replica for longer than one step's reading.
 
-use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use seamline_core::codec;
 use seamline_device_store::table_files;
+use seamline_platform::fs::{self, File};
+use seamline_platform::task::give_way;
+use seamline_platform::time::Instant;
 use seamline_tables::{self as tables, QUERY_TIME_MAX, Reader, Rows, Sql, Writer};
 
 use super::shared::Shared;
@@ -53,7 +55,7 @@ impl TableFile {
     /// Opens the file if the replica can go on from it, and otherwise makes a new one.
     pub fn open(directory: &Path, shared: &Shared) -> Result<Self, Failure> {
         let path = table_files::path(directory);
-        let found = path.exists().then(|| Writer::open(&path).ok()).flatten();
+        let found = fs::is_there(&path).then(|| Writer::open(&path).ok()).flatten();
         let label = found.as_ref().and_then(|writer| codec::decode(&writer.label().ok()??).ok());
         let is_of_use = shared.lock().open_replica()?.resume_tables(label.unwrap_or_default());
         let handle = File::open(directory)?;
@@ -79,11 +81,10 @@ impl TableFile {
     /// changes at that instant.
     pub fn catch_up(&mut self, shared: &Shared, must_stop: impl Fn() -> bool) -> Result<u64, Failure> {
         loop {
+            // Where a browser cannot, the tables must still be finished.
+            give_way();
             self.readers.check_in_place()?;
             check_room(&self.directory, self.log_bytes())?;
-            if must_stop() {
-                return Err(tables::Error::Stopped.into());
-            }
             let ((work, label), changes) = {
                 let mut state = shared.lock();
                 let replica = state.open_replica()?;
@@ -94,6 +95,9 @@ impl TableFile {
                 self.writer.commit(&codec::encode(label), built)?;
                 shared.lock().open_replica()?.note_tables_filed(Some(label.clone()));
                 return Ok(changes);
+            }
+            if must_stop() {
+                return Err(tables::Error::Stopped.into());
             }
         }
     }
@@ -148,14 +152,14 @@ impl Readers {
     /// A full disk has the file deleted and emptied under its connections, so nothing that they then say counts.
     pub fn check_in_place(&self) -> Result<(), tables::Error> {
         let is_in_place =
-            table_files::path(&self.directory).exists() && !self.is_closed.load(Ordering::Relaxed);
+            fs::is_there(table_files::path(&self.directory)) && !self.is_closed.load(Ordering::Relaxed);
         if is_in_place { Ok(()) } else { Err(tables::Error::Broken("their file has been deleted".into())) }
     }
 }
 
 /// What is in the log needs as much room again in the file.
 fn check_room(directory: &File, log_bytes: u64) -> Result<(), tables::Error> {
-    let room_bytes = rustix::fs::fstatvfs(directory).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+    let room_bytes = fs::room_bytes(directory);
     if room_bytes.is_ok_and(|room| room < ROOM_BYTES_MIN + log_bytes) {
         Err(tables::Error::Full)
     } else {

@@ -1,17 +1,19 @@
 //! Declaring tables, and keeping their file up to date: before each query, and a moment after each change.
 //!
-//! Whoever has the file's lock does that, on a thread of its own. A sale waits for neither.
+//! Whoever has the file's lock does that, in a slow job on a thread of its own, so no sale waits for it. Nothing but such a
+//! job takes that lock, since a browser runs one at a time, and could not wait for another.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
+use std::time::Duration;
 
 use seamline_device_store::table_files;
+use seamline_platform::task::spawn_slow;
+use seamline_platform::time::Instant;
+use seamline_platform::timer::sleep;
 use seamline_tables::{self as tables, Derive, Source, Table};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, Notify, OwnedMutexGuard, Semaphore};
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::sync::{Notify, Semaphore};
 
 use super::Device;
 use super::shared::Shared;
@@ -21,24 +23,24 @@ use crate::{Error, Signal};
 /// Changes that no query asks for are gathered for this long. The pause doubles with each failure.
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(600);
+/// An app has this long after an open to provide its recipes, before a change drops their tables unasked.
+const RECIPES_TIME: Duration = Duration::from_secs(30);
 /// Tables that take a close longer to bring up to date are deleted, since they may have what the device has dropped.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 const QUERIES_AT_ONCE: u32 = 4;
 
 pub(super) struct Tables {
-    shared: Arc<Shared>,
+    pub shared: Arc<Shared>,
     runtime: Handle,
     directory: PathBuf,
     /// None until it is needed, and after a failure.
-    file: Arc<Mutex<Option<TableFile>>>,
+    file: Mutex<Option<TableFile>>,
     pub turns: Arc<Semaphore>,
     /// Tells the upkeep that a query has done its catching up, so that there may be a log to empty.
     stirred: Notify,
     upkeep: Once,
-    pub closed_at: OnceLock<Instant>,
+    closed_at: OnceLock<Instant>,
 }
-
-type FileGuard = OwnedMutexGuard<Option<TableFile>>;
 
 impl Device {
     /// Declares a table over watched rows, in place of any of that name, for [`Self::sql`] to ask. It stays declared until
@@ -95,7 +97,7 @@ impl Tables {
             shared,
             runtime: Handle::current(),
             directory: directory.into(),
-            file: Arc::default(),
+            file: Mutex::default(),
             turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE as usize)),
             stirred: Notify::new(),
             upkeep: Once::new(),
@@ -110,9 +112,9 @@ impl Tables {
         tables
     }
 
-    /// Readers of tables that have all that the view shows now, and the replica's count of changes as of those.
-    pub async fn current(self: &Arc<Self>) -> Result<(Arc<Readers>, u64), Error> {
-        let mut file = self.file.clone().lock_owned().await;
+    /// Readers of tables that have all that the view shows now, and the replica's count of changes as of those. It blocks.
+    pub fn current(&self) -> Result<(Arc<Readers>, u64), Error> {
+        let mut file = self.lock_file();
         self.check_open()?;
         if let Some(file) = &*file {
             let mut state = self.shared.lock();
@@ -122,30 +124,27 @@ impl Tables {
             }
         }
         self.stirred.notify_one();
-        self.off_thread(move |tables| tables.mending(&mut file, |file| tables.catch_up(file))).await?
+        self.mending(&mut file, |file| self.catch_up(file))
     }
 
-    /// Deletes the file in which some readers have found damage, unless that has been done.
-    pub async fn discard(self: &Arc<Self>, readers: Arc<Readers>) -> Result<(), Error> {
-        let mut file = self.file.clone().lock_owned().await;
-        self.off_thread(move |tables| {
-            if file.as_ref().is_some_and(|file| Arc::ptr_eq(&file.readers, &readers)) {
-                tables.delete(&mut file);
-            }
-        })
-        .await
+    /// Deletes the file in which some readers have found damage, unless that has been done. It blocks.
+    pub fn discard(&self, readers: &Arc<Readers>) {
+        let mut file = self.lock_file();
+        if file.as_ref().is_some_and(|file| Arc::ptr_eq(&file.readers, readers)) {
+            self.delete(&mut file);
+        }
     }
 
     /// Ends every query, and leaves a file that has nothing which the device has dropped. Call it while the replica is open.
     pub async fn close(self: &Arc<Self>) {
         let is_first = self.closed_at.set(Instant::now()).is_ok();
         let _turns = self.turns.acquire_many(QUERIES_AT_ONCE).await;
-        let mut file = self.file.clone().lock_owned().await;
-        if is_first && (file.is_some() || self.upkeep.is_completed()) {
-            let close = move |tables: &Self| {
-                tables.mending(&mut file, |file| tables.catch_up(file)).ok();
-                *file = None;
-            };
+        let close = |tables: &Self| {
+            let mut file = tables.lock_file();
+            tables.mending(&mut file, |file| tables.catch_up(file)).ok();
+            *file = None;
+        };
+        if is_first && self.upkeep.is_completed() {
             self.off_thread(close).await.ok();
         }
     }
@@ -162,12 +161,12 @@ impl Tables {
         let tables = self.clone();
         let task = {
             let _runtime = self.runtime.enter();
-            spawn_blocking(move || work(&tables))
+            spawn_slow(move || work(&tables))
         };
         task.await.map_err(|error| Error::Stopped(error.to_string()))
     }
 
-    fn begin_upkeep(self: &Arc<Self>) {
+    pub fn begin_upkeep(self: &Arc<Self>) {
         let tables = self.clone();
         let upkeep = async move {
             let stopped = tables.shared.until(Signal::Stopped, |_, _| None::<()>);
@@ -181,9 +180,13 @@ impl Tables {
         let mut pause = PAUSE;
         loop {
             sleep(pause).await;
-            let mut file = self.file.clone().lock_owned().await;
             self.check_open()?;
-            let pass = move |tables: &Self| {
+            if self.shared.now().0 < RECIPES_TIME && self.shared.lock().open_replica()?.lacks_a_recipe() {
+                continue;
+            }
+            let pass = |tables: &Self| {
+                let mut file = tables.lock_file();
+                tables.check_open()?;
                 tables.mending(&mut file, |file| {
                     if tables.shared.lock().open_replica()?.is_label_behind() {
                         tables.catch_up(file)?;
@@ -208,7 +211,7 @@ impl Tables {
     /// Does some work on the file, and on a new one if that is broken.
     fn mending<T>(
         &self,
-        file: &mut FileGuard,
+        file: &mut Option<TableFile>,
         work: impl Fn(&mut TableFile) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         let mut is_first_try = true;
@@ -217,7 +220,7 @@ impl Tables {
             let opened = file.take().map_or_else(|| TableFile::open(&self.directory, &self.shared), Ok);
             match opened.and_then(|mut opened| Ok((work(&mut opened)?, opened))) {
                 Ok((result, opened)) => {
-                    **file = Some(opened);
+                    *file = Some(opened);
                     return Ok(result);
                 }
                 Err(Failure::Device(error)) => return Err(error),
@@ -233,8 +236,12 @@ impl Tables {
         }
     }
 
-    fn delete(&self, file: &mut FileGuard) {
-        **file = None;
+    fn lock_file(&self) -> MutexGuard<'_, Option<TableFile>> {
+        self.file.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn delete(&self, file: &mut Option<TableFile>) {
+        *file = None;
         table_files::delete(&self.directory);
         self.shared.lock().replica.iter_mut().for_each(|replica| replica.note_tables_filed(None));
     }

@@ -286,6 +286,12 @@ pub(super) fn is_outside_payment(key: &str) -> bool {
     key.split('/').nth(2).is_some_and(|stall| stall.chars().eq([STAMP_SIGN]))
 }
 
+/// The prefix that a key shares with all of its sale's rows in its book, if it has enough parts to be a sale's.
+pub(crate) fn rows_of_sale(key: &str) -> Option<&str> {
+    let parts = if key.starts_with("gate/") { 6 } else { 4 };
+    key.match_indices('/').nth(parts - 1).map(|(slash, _)| &key[..=slash])
+}
+
 /// Whose row this is, and which, in whatever book. None if ticketing did not write it.
 pub(crate) fn parse(scope: Scope, key: &str) -> Option<(SaleName, Slot)> {
     let (mut parts, mut count, mut start) = ([""; 9], 0, 0);

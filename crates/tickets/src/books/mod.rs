@@ -31,7 +31,7 @@ pub(crate) mod write;
 pub use audit::{Listed, Sold, rows_around_line};
 pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
 pub(crate) use gate::{Reading, ScanRow, valid};
-pub(crate) use key::{BOOK_PREFIXES, Book, Slot, parse};
+pub(crate) use key::{BOOK_PREFIXES, Book, Slot, parse, rows_of_sale};
 pub use key::{Books, GateList, Landmark, Sample};
 pub(crate) use labels::shortened as shortened_label;
 pub use ledger::{Account, Paid, Payment};

@@ -100,7 +100,15 @@ impl Writer<'_, '_> {
         self.put(
             Book::Orders,
             &Slot::Sale,
-            &(order, Bill { tenders: Vec::new(), tip: Money(0), ..bill.with_notes_of(&receipt.sold) }),
+            &(
+                order,
+                Bill {
+                    clock_ms: Some(payment.clock_ms),
+                    tenders: Vec::new(),
+                    tip: Money(0),
+                    ..bill.with_notes_of(&receipt.sold)
+                },
+            ),
         )?;
         Ok(receipt)
     }

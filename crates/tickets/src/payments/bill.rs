@@ -10,6 +10,9 @@ use crate::{Drawer, Error, Line, Money, Offer, Purchase, Sale, Share};
 /// It is empty for a plain sale, and then takes no room.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bill {
+    /// The till's clock, since 1970. It is set only in the order book, where a till that may not read the ledger finds it.
+    /// It comes first, so that a list of pending sales need not decode the rest.
+    pub clock_ms: Option<u64>,
     pub currency: Option<Currency>,
     /// By the index of each line that has one.
     pub lines: BTreeMap<usize, PriceNote>,
@@ -32,6 +35,7 @@ pub(crate) struct PriceNote {
 impl Bill {
     pub fn of(sale: &Sale) -> Self {
         Self {
+            clock_ms: None,
             currency: sale.currency,
             lines: PriceNote::by_index(sale.lines.iter().map(PriceNote::of_offer)),
             discount: sale.discount,

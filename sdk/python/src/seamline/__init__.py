@@ -14,6 +14,7 @@ from ._native.seamline import PendingTransaction as PendingTransaction, Refusal 
 from ._native.seamline import Salvage as Salvage
 from ._native.seamline import SeamlineError as SeamlineError, Shape as Shape, Spent as Spent, Status as Status
 from ._queries import Index as Index, LiveQuery as LiveQuery
+from ._sql import Column as Column, LiveSql as LiveSql
 from ._transaction import Settlement as Settlement, Transaction as Transaction, View as View
 
 _records.show_fields()

@@ -1,7 +1,7 @@
 """The device, and the answers that it gives."""
 
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Generic, Self, TypeAlias, TypeVar
@@ -11,6 +11,7 @@ from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Nee
 from ._native.seamline import Refused, Salvage, Shape, Spent, Status
 from ._queries import Index, LiveQuery
 from ._settler import Settler
+from ._sql import Column, ColumnType, LiveSql, SqlRow, as_json, column_as_json, params_as_json, rows_of
 from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
 from ._waiting import duration, wait_for, wait_until
 
@@ -180,6 +181,30 @@ class Device:
     def index(self, scope: str, prefix: str, keys_of: Callable[[Entry], Iterable[str]]) -> Index:
         """Declares an index over watched rows. If `keys_of` ever raises, so does every lookup from then on."""
         return Index(self._raw, Shape(scope=scope, prefix=prefix), keys_of)
+
+    def declare_table(
+        self,
+        name: str,
+        scope: str,
+        prefix: str,
+        columns: Mapping[str, ColumnType | Column],
+        indexes: Sequence[Sequence[str]] = (),
+    ) -> None:
+        """Declares a table for `sql`, with a row for each row under a watched prefix. It also has the column `key`."""
+        table = {"name": name, "scope": scope, "prefix": prefix, "indexes": [listed(index) for index in indexes]}
+        wait_for(self._raw.declare_table(as_json({**table, "columns": {key: column_as_json(it) for key, it in columns.items()}})))
+
+    def drop_table(self, name: str) -> None:
+        """Drops a table, if there is one."""
+        wait_for(self._raw.drop_table(name))
+
+    def sql(self, sql: str, params: Sequence[object] = (), timeout: float | None = None) -> list[SqlRow]:
+        """Answers one `SELECT` from one state of the tables, with no network. A timeout or Ctrl-C ends the query."""
+        return rows_of(wait_until(self._raw.sql(sql, params_as_json(params)), timeout))
+
+    def live_sql(self, sql: str, params: Sequence[object] = ()) -> LiveSql:
+        """Follows a query's answer."""
+        return LiveSql(self._raw.live_sql(sql, params_as_json(params)))
 
     def fetch(self, scope: str, *, keys: Sequence[str] = (), prefixes: Sequence[str] = ()) -> Fetched:
         """A detached read: asks a server for rows of any scope. The answer stays out of the view."""

@@ -2,13 +2,15 @@
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import CancelledError, Future
-from typing import Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar, cast
 
 from . import errors
-from ._native.seamline import Changes, Entry, RawDevice, RawIndex, RawIndexKeys, RawLiveQuery, Shape
+from ._native.seamline import Changes, Entry, RawDevice, RawIndex, RawIndexKeys, RawLiveQuery, RawLiveSql, Shape
 from ._waiting import start, wait_for
 
 Raw = TypeVar("Raw")
+Delivery = TypeVar("Delivery")
+Followed = TypeVar("Followed", bound=RawLiveQuery | RawLiveSql)
 
 
 class Closeable(Generic[Raw]):
@@ -32,14 +34,15 @@ class Closeable(Generic[Raw]):
         self.close()
 
 
-class LiveQuery(Closeable[RawLiveQuery]):
-    """An iterator, for one thread at a time: first all the rows, then those that change. Never half a group."""
-
-    def __init__(self, raw: RawLiveQuery) -> None:
+class Deliveries(Closeable[Followed], Generic[Followed, Delivery]):
+    def __init__(self, raw: Followed) -> None:
         super().__init__(raw)
-        self._delivery: Future[Changes] | None = None
+        self._delivery: Future[Any] | None = None
 
-    def next(self, timeout: float | None = None) -> Changes:
+    def _deliver(self, delivery: Any) -> Delivery:
+        return cast(Delivery, delivery)
+
+    def next(self, timeout: float | None = None) -> Delivery:
         """Waits for the next delivery. After a `TimeoutError` the same wait goes on, so nothing is lost."""
         delivery = self._delivery = self._delivery or start(self._raw.next())
         # `close` may have come from another thread just now, too early to see this wait.
@@ -48,9 +51,9 @@ class LiveQuery(Closeable[RawLiveQuery]):
         try:
             delivery.exception(timeout)
         except CancelledError:
-            raise errors.Stopped("this LiveQuery is closed") from None
+            raise errors.Stopped(f"this {type(self).__name__} is closed") from None
         self._delivery = None
-        return delivery.result()
+        return self._deliver(delivery.result())
 
     def close(self) -> None:
         """Ends it, and any loop over it in another thread. Its shapes stay watched."""
@@ -61,13 +64,17 @@ class LiveQuery(Closeable[RawLiveQuery]):
     def __iter__(self) -> Self:
         return self
 
-    def __next__(self) -> Changes:
+    def __next__(self) -> Delivery:
         try:
             return self.next()
         except errors.Stopped:
             if self._handle is None:
                 raise StopIteration from None
             raise
+
+
+class LiveQuery(Deliveries[RawLiveQuery, Changes]):
+    """An iterator, for one thread at a time: first all the rows, then those that change. Never half a group."""
 
 
 class Index(Closeable[RawIndex]):

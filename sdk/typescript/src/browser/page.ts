@@ -7,6 +7,7 @@
 import type { Device as InWorker } from "../device.js";
 import type { LiveQuery } from "../queries.js";
 import type { AnyRows, Key, Row, Under } from "../rows.js";
+import type { LiveSql, Params, SqlOptions, SqlRow } from "../sql.js";
 import type * as tickets from "../tickets.js";
 import type { Transaction, View } from "../transaction.js";
 import type { Commit, Need, Refused, Salvage, Spent, Timeout, Wait } from "../types.js";
@@ -49,7 +50,7 @@ type Calls<Procedures> = {
 
 /** @typeParam Procedures - The type of what the app's own worker gave to `serve`. */
 export interface Device<Rows = AnyRows, Procedures = unknown>
-  extends Remote<Omit<InWorker<Rows>, "read" | "readAsync" | "index" | "transact" | "rehearse" | "spend" | "live">>,
+  extends Remote<Omit<InWorker<Rows>, "read" | "readAsync" | "index" | "transact" | "rehearse" | "spend" | "live" | "sql" | "liveSql">>,
     AsyncDisposable {
   /** If not, the browser may delete the device at any time. It then holds no rights, and only a receipt is final. */
   readonly persistent: boolean;
@@ -62,6 +63,8 @@ export interface Device<Rows = AnyRows, Procedures = unknown>
   rehearse<T>(body: (transaction: PageTransaction<Rows>) => T): Promise<T>;
   spend<T>(needs: readonly Need[], body: (transaction: PageTransaction<Rows>) => T, options?: Wait): Promise<(Spent & { value: T }) | Refused>;
   live<P extends string>(...shapes: { scope: string; prefix: P }[]): Promise<LiveQuery<Under<Rows, P>>>;
+  sql<T = SqlRow>(text: string, params?: Params, options?: SqlOptions): Promise<T[]>;
+  liveSql<T = SqlRow>(text: string, params?: Params): Promise<LiveSql<T>>;
 }
 
 /** What a page's device has for its tills and gates. */
