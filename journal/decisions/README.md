@@ -76,6 +76,7 @@
 - [Gates that hear each other](gates-that-hear-each-other.md)
 - [A gateway that adds no promises of its own](gateway.md)
 - [Generations of a server's keys](generations-of-keys.md)
+- [Giving a region up: freeze its stock, and hold only the tills that saw its end](giving-a-region-up.md)
 - [The grant policy](grant-policy.md)
 - [Idempotent changes of stock](idempotent-stock.md)
 - [Identity: who may connect, and as whom](identity.md)

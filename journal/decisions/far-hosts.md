@@ -28,15 +28,7 @@ A site's three hosts share a region. While that was down, its tills got no recei
 
 ## Giving a region up
 
-[The command](../../crates/operator/src/cluster/recovery/lost_region.rs) adds one state: a member that is shut out. The rest is a doubt and some forces.
-
-| option | result |
-| --- | --- |
-| Hand the scopes over at once, and withhold only their cuts | Late groups also edit other sites' scopes, where they would show before their causes. |
-| A row for each ended lane, so that its cuts prove nothing | The end of a doubt voids every proof already. |
-| Park until the tills are heard, and merge under one doubt | Chosen, but only with the flag. See [below](#why-the-flag-is-always-needed). |
-
-Nothing is frozen, since only a restore can freeze. With the flag, a unit that an absent till sold on a lost grant can sell again.
+The first design shut the region's servers out while they stayed hosts, heard its tills at the far hosts, and merged under a doubt. It froze nothing, and [has been replaced](giving-a-region-up.md).
 
 ## Wrong guesses
 
@@ -46,13 +38,3 @@ Nothing is frozen, since only a restore can freeze. With the flag, a unit that a
 ## Cost
 
 Each scope is stored and merged four times in place of three. A parked group is written twice. With no uplink, a site's `salvage`, `release` and `confirm` wait.
-
-## Why the flag is always needed
-
-The command first went ahead without it once every enrolled till had called. A drill then sold a seat twice, in four runs of four. The seat had been sold in the region's last moments by a till that was on no list:
-
-- one that was revoked during the outage, whose sale went to quarantine;
-- one that had enrolled in those moments;
-- one that was put back to a copy, which raised no alarm.
-
-An interrupted run also left every site stopped, since the next could not tell that doubt from lost history. Freezing the forced seams' free stock would close all three, and is not built. So without the flag the command changes nothing. It cannot list the tills then, since they are only called once the servers are shut out.

@@ -2,12 +2,13 @@
 
 from pathlib import Path
 
-from pytest import mark, skip
+from pytest import mark
 
-from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, result, seat, until
+from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, line, result, seat, until
 
 SURVIVORS = range(4, 10)
-GIVE_UP = ("cluster", "give-up-region", "a", "--accept-selling-twice")
+GIVE_UP = ("cluster", "give-up-region", "a")
+FLAG = "--accept-selling-twice"
 
 
 def three_regions() -> tuple[Cluster, Device]:
@@ -48,45 +49,74 @@ def test_a_lost_region_is_given_up_once_its_tills_have_called_and_no_seat_sells_
     expect("no server is in" in cluster.command("cluster", "give-up-region", "x").said, "a mistyped region is not refused")
     south = cluster.device("till", "south", "south")
     sale = lose_a_sale(cluster, till)
-    worked, said = cluster.command("cluster", "give-up-region", "a")
-    expect(not worked and "--accept-selling-twice" in said, "a region is given up without the flag")
+    worked, said = cluster.command(*GIVE_UP)
+    expect(not worked and "north/till" in said and FLAG in said, "the absent till is not waited for")
     south.sell(1, BEER)
     expect(south.syncs(30), "another site waits too")
-    till.online()
-    expect("has not called" not in cluster.must(*GIVE_UP), "the till is never heard")
-    till.kill()
     other = cluster.device("till", "other")
-    expect(sale in cluster.confirmed(), "a received sale is lost")
     expect(result(other.offer(2, seat("14C"))) != "confirmed", "a seat is sold twice")
-    expect(result(other.offer(3, seat("14D"))) == "confirmed", "the site sells nothing")
+    expect(till.online().syncs(90), "the wait does not end by itself")
+    till.kill()
+    expect("has not called" not in cluster.must(*GIVE_UP), "the till is never heard")
+    expect(sale in cluster.confirmed(), "a received sale is lost")
+    expect("Released 1 units" in cluster.must("release-frozen", FLAG), "the unsold seat alone is not released")
+    expect(result(other.offer(3, seat("14C"))) != "confirmed", "a seat is sold twice")
+    expect(eventually(lambda: result(other.offer(4, seat("14D"))) == "confirmed", 60), "the site sells nothing")
 
 
 def test_a_till_that_calls_after_its_region_was_given_up_brings_its_sale_and_stops_nobody():
     cluster, till = three_regions()
     sale = lose_a_sale(cluster, till)
-    expect("north/till" in cluster.must("cluster", "give-up-region", "a", "--accept-selling-twice"), "the absent till is not named")
+    expect("north/till" in cluster.must(*GIVE_UP, FLAG), "the absent till is not named")
     other = cluster.device("till", "other")
-    expect(result(other.offer(2, seat("14D"))) == "confirmed", "the site sells nothing")
+    expect(result(other.offer(2, seat("14C"))) != "confirmed", "a seat is sold again before its sale has come")
     expect(till.online().syncs(90) and sale in cluster.confirmed(), "the till's sale is lost")
     expect(not cluster.recovery().get("history"), "the till has stopped the cluster")
+    cluster.must("release-frozen", FLAG)
     expect(result(other.offer(3, seat("14C"))) != "confirmed", "a seat is sold again after its sale has come")
+    expect(eventually(lambda: result(other.offer(4, seat("14D"))) == "confirmed", 60), "the site sells nothing")
+
+
+def test_only_the_stock_that_a_lost_region_had_is_frozen_and_its_gateway_is_heard() -> None:
+    cluster = Cluster(is_proxied=True, tour=[1, 4, 7], depot=[1, 2, 3], south=[4, 5, 6], west=[7, 8, 9], east=[10, 11, 12],
+                      regions="aaabbbcccddd")
+    office, south = cluster.device("operator", "office", "south"), cluster.device("till", "south", "south")
+    office.create("parking", 808, "tour")
+    office.create("lawn", 10, "south")
+    parking = line("parking", scope="tour")
+    till, gateway = cluster.device("till"), cluster.gateway()
+    cluster.network.split({1, 2, 3, till.name}, range(4, 13))
+    sales = {till.sell(1, parking)["sale"], gateway.sell(1, parking)["sale"]}
+    till.sync()
+    cluster.kill(1, 2, 3)
+    cluster.network.split()
+    sales.add(till.sell(2, BEER)["sale"])
+    until(lambda: "tour" in cluster.leaders(*range(4, 13)))
+    until(lambda: cluster.command(*GIVE_UP).worked)
+    expect(cluster.confirmed() == sales, "a received sale is lost")
+
+    def frozen(scope: str, item: str) -> int:
+        return int(office.ask("stock", scope=scope, item=item)["items"][0]["frozen"])
+
+    # Each of the four sites was dealt 100, and the stock scope kept the rest.
+    expect(eventually(lambda: frozen("tour", "parking") == 408 + 100 - 2, 60), "more or less is frozen than the region had")
+    expect(frozen("south", "lawn") == 0 and result(south.offer(1, parking)) == "confirmed", "another site's stock is frozen")
+    expect("Released 506 units" in cluster.must("release-frozen", FLAG), "what is frozen is not released")
+    expect(result(till.offer(3, parking)) == "confirmed", "the site sells nothing")
+    expect(not cluster.alarm_names("DoubleSpend"), "a false alarm is raised")
 
 
 @mark.fixed("give-up-interrupted")
-def test_giving_a_region_up_can_be_run_again_after_an_interruption() -> None:
+def test_a_region_is_given_up_although_the_command_is_interrupted() -> None:
     cluster, till = three_regions()
     south = cluster.device("till", "south", "south")
-    lose_a_sale(cluster, till)
-    till.online()
+    sale = lose_a_sale(cluster, till)
+    placement, command = cluster.status(4)["placement"], cluster.begin(*GIVE_UP)
+    until(lambda: cluster.status(4)["placement"] > placement, 0.02)
     if not CONTROL:
-        # A slow link leaves time between the command's steps.
-        cluster.network.delay_s["command"] = 0.5
-        command = cluster.begin(*GIVE_UP, *cluster.network.proxy("command"))
-        until(lambda: south.is_withheld() or command.poll() is not None, 0.02)
         command.kill()
-        if cluster.recovery()["history"] != "lost":
-            skip("the command was not caught midway")
-    expect(eventually(lambda: cluster.command(*GIVE_UP).worked, 60, 5), "the command cannot be run again")
+    expect(till.online().syncs(90), "the servers do not go on without the command")
+    expect(cluster.command(*GIVE_UP).worked and sale in cluster.confirmed(), "the command cannot be run again")
     south.sell(1, BEER)
     expect(south.syncs(30) and not cluster.recovery().get("history"), "every site stays stopped")
 
@@ -105,8 +135,8 @@ def test_no_seat_sells_twice_without_the_flag_whichever_till_sold_it(how: str) -
     lose_a_sale(cluster, till)
     if how == "revoked" and not CONTROL:
         cluster.must("cluster", "revoke", "north/till")
-    worked, said = cluster.command("cluster", "give-up-region", "a")
-    expect(not worked and "nothing was changed" in said, "a region is given up without the flag")
+    assert "Its scopes serve" in cluster.command(*GIVE_UP).said
+    expect(result(cluster.device("till", "other").offer(2, seat("14C"))) != "confirmed", "a seat is sold twice")
     south = cluster.device("till", "south", "south")
     south.sell(1, BEER)
     expect(south.syncs(30), "another site waits")
@@ -144,7 +174,7 @@ def test_a_backup_needs_no_flag_while_one_region_is_down_and_says_that_it_is_sho
     expect(eventually(lambda: cluster.confirmed() == {sale["sale"]}, 60, 1), "a parked sale is not in the backup")
 
 
-@mark.bug("give-up-straddling")
+@mark.fixed("give-up-straddling")
 def test_a_till_that_calls_is_heard_although_one_host_of_its_site_is_outside_the_lost_region() -> None:
     cluster = Cluster(is_proxied=True, tour=[1, 4, 7], north=[1, 2, 3 if CONTROL else 4], east=[1, 2, 3], south=[4, 5, 6], west=[7, 8, 9],
                       regions="aaabbbccc")
@@ -156,4 +186,4 @@ def test_a_till_that_calls_is_heard_although_one_host_of_its_site_is_outside_the
     cluster.kill(1, 2, 3)
     cluster.network.split()
     until(lambda: "tour" in cluster.leaders(*SURVIVORS))
-    expect("has not called" not in cluster.must(*GIVE_UP), "a till that calls is said to be absent")
+    expect(eventually(lambda: cluster.command(*GIVE_UP).worked, 90), "a till that calls is said to be absent")

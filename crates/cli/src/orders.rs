@@ -119,7 +119,7 @@ enum Command {
     /// Go on without a region that is lost for good. This cannot be undone. Read docs/incidents.md first
     GiveUpRegion {
         region: String,
-        /// Go ahead, although units that were sold in its last moments may be sold again
+        /// Stop waiting for its tills, although a sale may then be missing while its refund shows
         #[arg(long)]
         accept_selling_twice: bool,
     },

@@ -82,8 +82,10 @@ impl ClusterMap {
         self.participants().map(|(server, _)| server).filter(move |&server| server != me)
     }
 
+    /// One that was shut out with its region is none, though its seam has yet to be forced. So it is sent no more batches.
     pub fn is_voter(&self, server: ServerId) -> bool {
         !fail_point!("removed-voter-ignored")
+            && !self.placement.shut_out.contains(&server)
             && self.charters.values().any(|charter| charter.voters.contains(&server))
     }
 

@@ -101,4 +101,9 @@ impl<Message, Counts> Outbox<Message, Counts> {
         }
         included
     }
+
+    /// The same for every position of a frontier.
+    pub fn await_frontier(&mut self, frontier: &Frontier, state: &State) -> bool {
+        frontier.positions().filter(|&position| !self.await_position(position, state)).count() == 0
+    }
 }

@@ -37,7 +37,6 @@ pub struct Placement {
     /// Where each removed server was. Its id is never used again, and if it comes back it is told so.
     pub removed: BTreeMap<ServerId, String>,
     /// The removed servers that are no longer heard at all. The others may still have sales that no member has.
-    /// From format 36 it also has the members that [are being given up](Self::is_ending).
     pub shut_out: BTreeSet<ServerId>,
     /// How long a host may be silent before its scopes are moved off it. None leaves that to a person.
     pub replace_after: Option<Duration>,
@@ -123,11 +122,6 @@ impl Placement {
     pub fn is_former(&self, server: ServerId) -> bool {
         self.removed.contains_key(&server)
             || (self.topology.incarnation.is_restored() && !self.topology.servers.contains_key(&server))
-    }
-
-    /// Whether a member's region is being given up. Nobody hears it any more, so its lanes have ended.
-    pub fn is_ending(&self, server: ServerId) -> bool {
-        self.shut_out.contains(&server) && self.topology.servers.contains_key(&server)
     }
 
     /// The removed servers whose keys still open the cluster.

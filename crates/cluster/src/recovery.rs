@@ -30,7 +30,7 @@ use seamline_store::{Frontier, State};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Current, Doubt};
+use crate::{Current, Doubt, LostRegion, RollStage};
 
 /// What a restore began from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,7 +241,9 @@ impl Reason {
 impl Current<'_> {
     /// Whether the latest cut may lack the causes of some of its groups, so that nobody may be shown it.
     pub fn is_recovering(&self) -> Result<bool> {
-        Ok(self.recovery_stage()? == Some(RecoveryStage::Open) || Doubt::load_count(self)?.is_open())
+        Ok(self.recovery_stage()? == Some(RecoveryStage::Open)
+            || Doubt::load_count(self)?.is_open()
+            || LostRegion::load(self)?.stage() == RollStage::Merging)
     }
 
     pub fn recovery_stage(&self) -> Result<Option<RecoveryStage>> {

@@ -1,6 +1,7 @@
 //! The alarms of a restored cluster: what its recovery waits for, and what an operator has given up. And that of lost history.
 
-use seamline_server::{Doubt, Missing, RecoveryStage};
+use seamline_core::protocol::Read;
+use seamline_server::{Doubt, LostRegion, Missing, RecoveryStage, RollStage};
 use seamline_stock_report::RowSource;
 
 use crate::{Alarm, AlarmKind, Console, Error};
@@ -15,6 +16,8 @@ const IN_DOUBT: &str = "Servers' disks have gone back, so the cluster shows no e
     and then run `seamline cluster recovery --accept-selling-twice`. Without the flag, it lists the tills that it knows to be away.";
 const FORKED: &str = "Servers' disks went back, a seam went on deciding, and its lost decisions have turned up. Its books are \
     wrong, so the cluster shows no edit and grants no stock. Run `seamline backup`, and `seamline restore` that file.";
+const ROLL_CALL: &str = "It was given up, and some of its devices have yet to call. Those that saw its last moments are shown \
+    nothing meanwhile. `seamline cluster give-up-region` lists the rest, and with `--accept-selling-twice` stops waiting.";
 pub(crate) const GIVEN_UP: &str = "A recovery from a restore has ended without all of its edits.";
 
 impl Console {
@@ -37,7 +40,20 @@ impl Console {
             device: None,
             detail: detail.into(),
         }));
-        (is_open || doubt.stops_cuts(), alarms)
+        let lost = self.lost_region().await;
+        alarms.extend((lost.stage() != RollStage::Over).then(|| Alarm {
+            kind: AlarmKind::Recovering,
+            subject: format!("region {}", lost.region()),
+            device: None,
+            detail: ROLL_CALL.into(),
+        }));
+        (is_open || doubt.stops_cuts() || lost.stage() == RollStage::Merging, alarms)
+    }
+
+    async fn lost_region(&self) -> LostRegion {
+        let (scope, key) = (self.lines.topology().root, LostRegion::key(self.lines.topology().incarnation));
+        let entries = self.read_all(Read { scope, keys: vec![key], prefixes: Vec::new(), after: None }).await;
+        entries.unwrap_or_default().first().map(|entry| LostRegion::of_row(&entry.row)).unwrap_or_default()
     }
 
     /// A recovery hides the books and the catalog, which must not pass for empty.

@@ -98,7 +98,7 @@ impl ToServer {
             | Self::Insist
             | Self::MoreRuns
             | Self::Canvass
-            | Self::AllParked
+            | Self::Delivered(_)
             | Self::Ping
             | Self::Past(_)
             | Self::IsBackedUp(_)

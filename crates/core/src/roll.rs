@@ -28,6 +28,17 @@ pub struct Report {
     pub blanks: Blanks,
 }
 
+/// A device's answer to the roll call after a region is lost. Since format 36.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// Whether it may have made groups that it no longer knows of.
+    pub memory: Memory,
+    /// The last count of enrolments that it was told.
+    pub enrolments: i64,
+    /// No other device can have seen a later group of its outbox than this one, since no host was offered any.
+    pub last_offered: Option<OwnGroup>,
+}
+
 /// What a cut has of the devices that have enrolled, but for commands' own.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Enrolments {

@@ -30,6 +30,7 @@ mod late_sales;
 mod leases;
 mod level;
 mod loan_counts;
+mod lost_decisions;
 mod lost_grants;
 mod lost_seats;
 mod recalls;

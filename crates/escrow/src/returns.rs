@@ -78,7 +78,7 @@ impl Draft<'_> {
             if key.starts_with(NOTICE_PREFIX) {
                 Notice::decode_in(self.cut, key, &version.value)
                     .into_iter()
-                    .for_each(|notice| self.take_notice(notice));
+                    .for_each(|notice| self.take_notice_under(key, notice));
             } else if key.starts_with(DUE_AUDIT_PREFIX) {
                 self.take_word_of_audit(&version.value);
             } else if let Ok(returned) = codec::decode::<Return>(&version.value)
@@ -173,7 +173,9 @@ impl Draft<'_> {
         // A sale on a lost grant may have taken its units from the frozen ones, and a till can make one up.
         let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
         let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
-        let is_frozen = self.is_from_before_a_restore(&loan.grant) || (may_have_been_frozen && is_whole);
+        let is_frozen = self.is_from_before_a_restore(&loan.grant)
+            || (may_have_been_frozen && is_whole)
+            || (!places.is_empty() && self.may_have_been_lent_again(&loan.grant));
         let freezing = if is_frozen { places.clone() } else { Units::default() };
         (freezing.is_empty() || self.has_room_among_frozen(name, |frozen| frozen | &freezing))
             .then_some(freezing)

@@ -61,6 +61,11 @@ impl Draft<'_> {
         self.set_spares(name, &spares);
     }
 
+    /// Leaves an item's spares frozen like any other unit, since lost decisions may have freed and lent them.
+    pub(super) fn doubt_spares(&mut self, name: &str) {
+        self.set_spares(name, &Spares { units: Units::default(), ..self.spares(name) });
+    }
+
     /// Freezes free units, or frees spares, until an item has as many as it should. Returns whether it has.
     pub(super) fn keep_spares(&mut self, name: &str) -> bool {
         let spares = self.spares(name);

@@ -1,4 +1,4 @@
-//! `seamline release-frozen`: puts what a restore froze back on sale, in bulk.
+//! `seamline release-frozen`: puts what a restore or a lost region froze back on sale, in bulk.
 
 mod stocktake;
 
@@ -17,8 +17,8 @@ use crate::config::ClusterDirectory;
 use crate::import::open_operator;
 use crate::{errand, progress};
 
-const WARNING: &str = "nothing was released. Any of these units may have been sold after the backup, and the restore \
-lost those sales. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
+const WARNING: &str = "nothing was released. Any of these units may have been sold after the backup, or in a lost region's \
+last moments, and those sales lost. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
 take stock, leave out what did sell with --except, and then add --accept-selling-twice";
 /// How long a host may take to show a release that its seam has answered.
 const SHOWING_TIME: Duration = Duration::from_secs(10);

@@ -49,11 +49,7 @@ pub fn progress(overview: &Overview, order: &Order) -> String {
         | Order::AddStockScope(scope, _)
         | Order::Move(scope, _)
         | Order::ForceSeam(scope, _) => vec![scope],
-        Order::Access(_)
-        | Order::ShutOut(_)
-        | Order::SetAddresses(_)
-        | Order::EndRegion(_)
-        | Order::GiveUpRegion(_) => {
+        Order::Access(_) | Order::ShutOut(_) | Order::SetAddresses(_) | Order::GiveUpRegion(_) => {
             return "agreed, and on its way to every server".to_owned();
         }
         _ => Vec::new(),

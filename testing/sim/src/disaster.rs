@@ -13,6 +13,8 @@
 
 use std::time::Duration;
 
+use seamline_core::rights::Right;
+
 use crate::oracle::Past;
 use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, finish_changes, heal, unfit_server, wait};
 use crate::theme::Theme;
@@ -153,10 +155,13 @@ fn destroy_servers(world: &mut World) -> Verdict {
     world.run_for(DOWN_TIME)
 }
 
-fn audit(world: &mut World, seen: &[Past]) -> Verdict {
+pub(crate) fn audit(world: &mut World, seen: &[Past]) -> Verdict {
     let scopes = crate::oracle::agreed_scopes(copies(world)?)?;
-    for (key, row) in scopes.values().flatten() {
-        let is_calm = row.usage.as_ref().is_none_or(|usage| usage.twice.is_empty());
+    for (rows, (key, row)) in scopes.values().flat_map(|rows| rows.iter().map(move |row| (rows, row))) {
+        // A right that was lost with a region shows its uses as taken on trust, and the console leaves those out.
+        let trusted = rows.get(&Right::trusted_key(key)).filter(|_| world.has_lost_a_region);
+        let is_calm =
+            row.usage.as_ref().is_none_or(|usage| usage.twice == Right::used_on_trust(row, trusted));
         Rule::Alarm.require(is_calm, || format!("{key} raises an alarm, and was used only once"))?;
     }
     let survivors = world.running_devices().into_iter().map(|device| &world.handhelds[device]);

@@ -20,6 +20,7 @@
 //! | `nearby` | a site with no uplink, whose devices pass hints to each other |
 //! | `scenes` | troubles that are set up by hand, since no seed is sure to reach them |
 
+mod abandonment;
 mod afterlife;
 mod box_office;
 mod churn;

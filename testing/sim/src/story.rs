@@ -36,8 +36,8 @@ use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{DEVICE_NAMED, HOSTS_DIFFERED, World};
 use crate::{
-    afterlife, box_office, churn, darkness, forgery, ousting, parting, revival, rot, stranding, swindle,
-    thinning, usurping,
+    abandonment, afterlife, box_office, churn, darkness, forgery, ousting, parting, revival, rot, stranding,
+    swindle, thinning, usurping,
 };
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
@@ -90,6 +90,7 @@ fn tell(world: &mut World) -> Verdict {
     match world.plan.theme {
         Theme::Revival => revival::revive(world),
         Theme::Tickets | Theme::Festival => box_office::trade(world),
+        Theme::Abandonment => abandonment::abandon(world).and_then(|()| sell_off_after_a_loss(world)),
         _ => live(world),
     }?;
     require_no_false_alarm(world)
@@ -151,9 +152,7 @@ fn live(world: &mut World) -> Verdict {
         if world.plan.theme == Theme::Afterlife {
             afterlife::afterlife(world)?;
         }
-        close(world)?;
-        release_unsold_seats(world)?;
-        sell_off(world)?;
+        sell_off_after_a_loss(world)?;
     } else if world.dice.percent(25) {
         relapse(world)?;
     } else if world.dice.percent(25) {
@@ -166,11 +165,19 @@ fn live(world: &mut World) -> Verdict {
     Ok(())
 }
 
+fn sell_off_after_a_loss(world: &mut World) -> Verdict {
+    close(world)?;
+    release_unsold_seats(world)?;
+    sell_off(world)
+}
+
 fn require_no_false_alarm(world: &mut World) -> Verdict {
     world.servers().into_iter().for_each(|server| world.note_counters(server));
     let is_true = world.plan.theme != Theme::Sundry || world.coverage.times("access: quarantined") == 0;
     Rule::Soundness.require(is_true, || "a group was quarantined although its role allows it".into())?;
-    let is_true = world.plan.theme == Theme::Forgery || world.coverage.times(DEVICE_NAMED) == 0;
+    let is_true = world.plan.theme == Theme::Forgery
+        || world.has_lost_a_region
+        || world.coverage.times(DEVICE_NAMED) == 0;
     Rule::Soundness.require(is_true, || "an honest device was named for a forgery or a lost cut".into())?;
     // No seed loses two disks at once, so none may need an operator's step, let alone a restore.
     Rule::Soundness.require(!world.has_doubted(), || "the cluster has stopped for lost history".into())?;

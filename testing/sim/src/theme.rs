@@ -64,10 +64,12 @@ pub enum Theme {
     Regions,
     /// Most devices' rights end with the run. They are often killed, and their copies run beside them.
     Browsers,
+    /// A region is lost for good, and given up. Its script is `abandonment`.
+    Abandonment,
 }
 
 impl Theme {
-    const ALL: [Self; 23] = [
+    const ALL: [Self; 24] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -91,6 +93,7 @@ impl Theme {
         Self::Thin,
         Self::Regions,
         Self::Browsers,
+        Self::Abandonment,
     ];
 
     /// The first of its seeds.
@@ -129,6 +132,7 @@ impl Theme {
             Self::Thin => plan = widened(plan, dice),
             Self::Regions => plan = with_regions(plan, dice),
             Self::Browsers => plan = for_browsers(plan, dice),
+            Self::Abandonment => plan = crate::abandonment::draw_plan(plan, dice),
         }
         plan
     }

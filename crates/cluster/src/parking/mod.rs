@@ -8,14 +8,11 @@
 //! | key in the root, since format 36 | value |
 //! | --- | --- |
 //! | `$parking/<home>/<far host>` | a [`Notice`] |
-//! | `$heard/<incarnation>/region/<server>/<device>` | nothing. That host is being given up, and that device has delivered all since. |
 
 #[cfg(test)]
 mod model;
 
-use seamline_core::{
-    DeviceId, Dot, Edit, Format, Incarnation, Op, Scope, ServerId, Topology, codec, fail_point,
-};
+use seamline_core::{Dot, Edit, Format, Incarnation, Op, Scope, ServerId, Topology, codec, fail_point};
 use seamline_store::disk::{Result, Volume};
 use serde::{Deserialize, Serialize};
 
@@ -81,18 +78,6 @@ impl Current<'_> {
     /// Whether this server has a scope, and not only as a far host. Those lag, and for long if the scope's region is cut off.
     pub fn answers_for(&self, scope: Scope) -> bool {
         self.state.hosts(scope) && !self.topology.is_far_host(self.me, scope)
-    }
-
-    /// One of a home's hosts whose region is being given up, if it has any.
-    pub fn ending_host(&self, home: Scope) -> Option<ServerId> {
-        let placement = &self.cluster_map.placement;
-        let mut ending = placement.shut_out.iter().copied().filter(|&server| placement.is_ending(server));
-        ending.find(|&server| self.topology.is_host(server, home))
-    }
-
-    /// The key that says that a device has been heard since then.
-    pub fn key_of_survivor(&self, home: Scope, device: DeviceId) -> Option<String> {
-        Some(format!("$heard/{}/region/{}/{device}", self.topology.incarnation, self.ending_host(home)?))
     }
 
     /// Every notice in the latest cut, with its version.

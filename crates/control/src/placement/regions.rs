@@ -1,32 +1,64 @@
-//! Giving up a region that is lost, in two orders. Between them its tills deliver to their far hosts what only it had.
+//! Giving up a region that is lost. No move would do: that needs the seam's consent, and a host to copy from.
 //!
-//! No move would do: that needs the seam's consent, and a host to copy from.
+//! One decree changes the placement and begins the [roll call](LostRegion). The servers do all the rest, so an operator's command
+//! may die at any time. A seam that the decree leaves without a quorum is an *orphan*, which its first host [forces](super::force).
 
-use seamline_cluster::Placement;
-use seamline_core::{Scope, ServerId};
+use seamline_cluster::{Current, LostRegion, Placement, RollStage};
+use seamline_core::{Bytes, Format, Scope, ServerId};
+use seamline_store::disk::Result as DiskResult;
 
 use super::{OrderRefusal, Overview};
 
-pub(super) fn end(next: &mut Placement, region: &str, overview: &Overview) -> Result<(), OrderRefusal> {
-    let lost = next.topology.servers_in(region);
-    if lost.iter().all(|&server| next.is_ending(server)) {
-        return Ok(());
+impl Overview {
+    /// Whether a seam's voters were given up with their region. No other order shuts out a voter.
+    pub fn is_orphan(&self, scope: Scope) -> bool {
+        are_most_shut_out(self.voters(scope), &self.placement)
     }
-    if let Some(server) = lost.iter().find(|server| overview.present.contains_key(server)) {
-        return Err(OrderRefusal::Unworkable(format!("server {server} of that region is running")));
-    }
-    // This cannot be undone, so the second order must be possible.
-    next.shut_out.extend(lost);
-    let mut last = next.clone();
-    give_up(&mut last, region, overview)?;
-    last.topology.check().map_err(|error| OrderRefusal::Unworkable(error.to_string()))
+}
+
+/// The same by a server's own cluster map, once the cluster's format lets a seam freeze its stock.
+pub(super) fn is_orphan(scope: Scope, current: &Current) -> bool {
+    current.format() >= Format::V36
+        && are_most_shut_out(current.cluster_map.voters(scope), &current.cluster_map.placement)
+}
+
+fn are_most_shut_out(voters: &[ServerId], placement: &Placement) -> bool {
+    let lost = voters.iter().filter(|voter| placement.shut_out.contains(voter)).count();
+    lost > 0 && 2 * lost >= voters.len()
+}
+
+/// The root's row that the decree writes beside the placement, and its value.
+pub(super) fn roll_call(
+    region: &str,
+    current: &Current,
+) -> DiskResult<Result<(String, Option<Bytes>), OrderRefusal>> {
+    let last = LostRegion::load(current)?;
+    Ok(if current.format() < Format::V36 {
+        Err(OrderRefusal::Unworkable("a cluster has far hosts only from format 36".into()))
+    } else if last.stage() != RollStage::Over && !current.topology.servers_in(region).is_empty() {
+        Err(OrderRefusal::Unworkable(format!(
+            "the tills of {} are still waited for: finish giving that region up first",
+            last.region()
+        )))
+    } else {
+        Ok((LostRegion::key(current.topology.incarnation), Some(last.next(region, current))))
+    })
 }
 
 pub(super) fn give_up(next: &mut Placement, region: &str, overview: &Overview) -> Result<(), OrderRefusal> {
     let lost = next.topology.servers_in(region);
-    if let Some(&server) = lost.iter().find(|&&server| !next.is_ending(server)) {
-        return Err(OrderRefusal::Unworkable(format!("server {server} is still listened to")));
+    if let Some(server) = lost.iter().find(|server| overview.present.contains_key(server)) {
+        return Err(OrderRefusal::Unworkable(format!("server {server} of that region is running")));
     }
+    // Any other member may have some of the region's last batches.
+    let is_away =
+        |server: &&ServerId| !lost.contains(server) && !overview.serves(**server, next.topology.root);
+    if let Some(server) = next.topology.servers.keys().find(is_away).filter(|_| !lost.is_empty()) {
+        return Err(OrderRefusal::Unworkable(format!(
+            "server {server} is not serving either: start or replace it first"
+        )));
+    }
+    next.shut_out.extend(&lost);
     for (&scope, hosts) in &overview.placement.topology.scopes {
         if hosts.iter().any(|host| lost.contains(host)) {
             let heirs = heirs(scope, &lost, next, overview)?;

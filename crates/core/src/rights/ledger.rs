@@ -7,7 +7,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
-use crate::{DeviceId, EditionId, HolderId, Identity, Issuance, Issuer, KeyPrint, Row, Scope, Units, codec};
+use crate::{
+    DeviceId, EditionId, HolderId, Identity, Incarnation, Issuance, Issuer, KeyPrint, Row, Scope, Units,
+    codec,
+};
 
 /// What the key of every [`Item`] starts with.
 pub const ITEM_PREFIX: &str = "$item/";
@@ -22,6 +25,17 @@ pub const LOST_SEATS_PREFIX: &str = "$lost-seats/";
 /// What the key of every debt of an item starts with: late sales that wait for any free unit. From format 35.
 pub const DEBT_PREFIX: &str = "$debt/";
 
+/// The root's row that says that a seam's voters were lost with their region. The force writes it, in its own group, so the
+/// sequence number of its version is the force's epoch. Since format 36.
+pub fn key_of_loss(incarnation: Incarnation, seam: Scope) -> String {
+    format!("$given-up/{incarnation}/{seam}")
+}
+
+/// That seam's row that says that it has frozen every item.
+pub fn key_of_freezing(epoch: u64) -> String {
+    format!("$frozen/{epoch:x}")
+}
+
 /// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
@@ -35,7 +49,7 @@ pub struct Item {
     pub first_new_unit: u64,
     /// The units that the seam can grant.
     pub free: Units,
-    /// The units that may have been sold after the backup that the cluster was restored from.
+    /// The units that may have been sold after the backup that the cluster was restored from, or in a lost region's last moments.
     pub frozen: Units,
     /// The units that would be free, but that a forced site has [lent too](Slice::lent_too). They count as the site's.
     pub withheld: Units,

@@ -43,6 +43,7 @@
 //! | `$allowance/<incarnation>/$right/<device>` | the root | a server | a count: the share of its [`Allowance`] that the device has used |
 //! | `$unproven/$right/<grant>` | the item | a server | a count, above zero if that right is from before a restore, and was sold from with no proof |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
+//! | `$notice/<item> <scope>/<sequence>-frozen` | the item | a site's seam | the same, if the units that it gives back are to be frozen. Since format 36. |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$detour/<item>` | the root | the seam | the keeper and the sites of an item that is to pass over silent scopes, until it is created. Since format 36. |
 //! | `$relisted/<item>` | the root | the seam | true, once the item's keeper may have deleted it, and so must judge its creation |
@@ -54,6 +55,8 @@
 //! | `$backfilled/<prefix>` | any | the seam | true, once it has gone through those rows for what earlier formats did not record |
 //! | `$leased/<item>` | the item | the seam | true, while routers may hold leases on the item. Since format 36. |
 //! | `$silenced/<writer>` | any | a forced seam | true, once the voters that it has overruled can call nothing sold. Since format 36. |
+//! | `$given-up/<incarnation>/<scope>` | the root | a force | nothing. That seam's voters were lost with their region. Since format 36. |
+//! | `$frozen/<epoch>` | any | that seam | true, once it has frozen every item. Since format 36. |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
 //! A `<grant>` is `<holder>/<lender>/<number>/<incarnation>/<claim>/<scope>/<item>`.
@@ -80,7 +83,7 @@ pub use claim::{Claim, ClaimId, Refusal, Shortage, Want, is_settlement};
 pub use lease::{Lease, LeaseAsk, LeasedStock};
 pub use ledger::{
     CLOSED_PREFIX, DEBT_PREFIX, Enrolment, ITEM_PREFIX, Item, LOST_SEATS_PREFIX, Lent, Loan, OPEN_PREFIX,
-    SeatMap, TWICE_PREFIX, Terms,
+    SeatMap, TWICE_PREFIX, Terms, key_of_freezing, key_of_loss,
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use parties::Parties;

@@ -256,6 +256,11 @@ impl Notice {
     /// Its key, given its decision's sequence number. A seam takes notices in the order of their keys, so it has heard
     /// of all that a site has given back before it hears that the site has nothing left.
     pub fn key(&self, sequence: u64) -> String {
-        format!("{NOTICE_PREFIX}{} {}/{sequence:016x}", self.name, self.from)
+        format!("{}{}/{sequence:016x}", Self::prefix(&self.name), self.from)
+    }
+
+    /// What the keys of an item's notices begin with.
+    pub fn prefix(name: &str) -> String {
+        format!("{NOTICE_PREFIX}{name} ")
     }
 }

@@ -8,11 +8,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
-use seamline_core::Moment;
 use seamline_core::protocol::{RequestId, ToServer};
 use seamline_core::receipts::Whose;
 use seamline_core::rights::{StockChange, StockRequest};
-use seamline_core::roll::{Blanks, Enrolments, Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest};
+use seamline_core::roll::{
+    Blanks, Delivery, Enrolments, Landmark, Memory, REPORTED_REQUESTS_MAX, Report, SentRequest,
+};
+use seamline_core::{Incarnation, Moment};
 
 use super::Replica;
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
@@ -67,6 +69,20 @@ impl<S: Storage> Replica<S> {
         if report != Report::default() {
             self.uplink.send(now, &mut self.io, ToServer::Report(report));
         }
+        Ok(())
+    }
+
+    /// Answers the roll call after a region is lost, if that is due.
+    pub(super) fn answer_roll_call(&mut self, now: Moment) -> Result<(), Error> {
+        let Some(offered) = self.uplink.take_roll_call(&self.outbox) else { return Ok(()) };
+        let (_, told): (Incarnation, Enrolments) =
+            storage::load(self.io.storage(), &Table::Enrolments.key())?.unwrap_or_default();
+        let delivery = Delivery {
+            memory: self.memory()?,
+            enrolments: told.count,
+            last_offered: self.outbox.name_of(offered),
+        };
+        self.uplink.send(now, &mut self.io, ToServer::Delivered(delivery));
         Ok(())
     }
 

@@ -274,7 +274,7 @@ impl Dialer {
     fn candidates(&self) -> impl Iterator<Item = (&Host, Moment)> {
         let has_choice = self.hosts.iter().any(|host| !host.has_had_chance && host.insist_at.is_none());
         self.idle_hosts().filter_map(move |host| {
-            let not_before = match self.current.filter(|_| !self.far_host.is_parking()) {
+            let not_before = match self.current.filter(|_| self.has_host()) {
                 Some(_) if self.is_staying || self.lead != Some(host.server) => return None,
                 Some(_) => host.return_at,
                 None => host.insist_at.filter(|_| has_choice).unwrap_or_default().max(self.hedge_at),
@@ -360,7 +360,7 @@ impl Dialer {
     }
 
     fn has_host(&self) -> bool {
-        self.current.is_some() && !self.far_host.is_parking()
+        self.current.is_some_and(|server| !(self.far_host.is_parking() && self.far_host.is(server)))
     }
 
     /// Returns the server, unless the device has a session. A failure to move says nothing of whether it is offline.

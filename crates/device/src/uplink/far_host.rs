@@ -27,14 +27,14 @@ pub(super) struct FarHost {
     is_parking: bool,
     /// The last group that it has given a receipt for, since the device last heard from a host.
     parked: GroupNumber,
-    /// The end of the outbox as this session began, until the far host has been told that it has all of that.
-    owed: Option<GroupNumber>,
+    /// The server that gave it. After a region is lost, any host may park.
+    parked_at: Option<ServerId>,
 }
 
 impl FarHost {
     pub fn new(now: Moment) -> Self {
         let (server, is_wanted, is_parking, parked) = Default::default();
-        Self { server, is_wanted, call_at: now + DELAY, refusals: 0, is_parking, parked, owed: None }
+        Self { server, is_wanted, call_at: now + DELAY, refusals: 0, is_parking, parked, parked_at: None }
     }
 
     pub fn follow(&mut self, home: Scope, topology: &Topology) {
@@ -59,16 +59,13 @@ impl FarHost {
         Some((server, moved_at.map_or(self.call_at, |at| self.call_at.max(at + DELAY))))
     }
 
-    /// Returns the group after which the session uploads. That repeats the last one parked, which the next then follows.
-    pub fn note_parking(&mut self, saved: GroupNumber) -> GroupNumber {
+    /// Returns the group after which the session uploads. That repeats the last one parked there, which the next then follows.
+    pub fn note_parking(&mut self, server: ServerId) -> GroupNumber {
         self.is_parking = true;
-        self.owed = Some(saved);
+        if self.parked_at.replace(server) != Some(server) {
+            self.forget_parked();
+        }
         GroupNumber(self.parked.0.saturating_sub(1))
-    }
-
-    /// Whether it is time to say that all is parked. `covered` is where the outbox begins.
-    pub fn take_all_parked(&mut self, covered: GroupNumber) -> bool {
-        self.is_parking && self.owed.take_if(|owed| *owed <= covered.max(self.parked)).is_some()
     }
 
     pub fn note_receipt(&mut self, through: GroupNumber) {

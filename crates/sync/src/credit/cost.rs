@@ -101,7 +101,7 @@ impl Cost {
             }
             ToServer::Lost(lost) => Self::of_bytes(codec::encoded_len(lost)),
             ToServer::Report(report) => Self::of_bytes(codec::encoded_len(report)),
-            ToServer::Past(_) | ToServer::IsBackedUp(_) | ToServer::AllParked => Self::of_time(LOOKUP_NS),
+            ToServer::Past(_) | ToServer::IsBackedUp(_) | ToServer::Delivered(_) => Self::of_time(LOOKUP_NS),
             ToServer::CheckIn(check_in) => Self::of_time((1 + check_in.revocations.len()) * CHECK_IN_NS),
             ToServer::AskLease(ask) => Self::of_time(LOOKUP_NS + ask.shortages.len() * SEAT_NS),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),

@@ -38,8 +38,34 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("item-outruns-its-detour", dark_keepers::no_item_takes_a_detour_that_a_force_can_miss, &[NoOversell]),
     // And not at all if another epoch of the root may be deciding.
     Guard::scene("rival-makes-detours", dark_keepers::both_sides_of_a_forced_root_give_an_item_one_keeper_and_one_deal, &[NoOversell]),
-    // While a region is being given up, a far host has a device start over that has seen a cut which is lost.
-    Guard::scene("lost-regions-receipts-are-not-asked-for", giving_up::a_till_that_is_heard_has_parked_all_that_its_region_lost, &[Durability]),
+
+    // == A region that is lost ==
+    // Its forced seams freeze what was free,
+    Guard::scene("free-stock-outlives-its-region", giving_up::what_was_free_at_a_lost_seam_is_not_sold_again, &[NoOversell]),
+    // also of an item that they had no row for,
+    Guard::scene("unopened-stock-outlives-its-region", giving_up::what_a_lost_site_was_first_dealt_is_not_sold_again, &[NoOversell]),
+    // what was on its way to them,
+    Guard::scene("untaken-notice-outlives-its-region", giving_up::what_other_sites_gave_back_to_a_lost_seam_is_not_sold_again, &[NoOversell]),
+    // and what comes back from their loans.
+    Guard::scene("return-outlives-its-region", giving_up::what_was_handed_back_to_a_lost_seam_is_not_sold_again, &[NoOversell]),
+    // A slice's frozen units stay frozen at their keeper.
+    Guard::scene("frozen-slice-is-sold-by-its-keeper", giving_up::what_a_lost_site_was_first_dealt_is_not_sold_again, &[NoOversell]),
+    // A cut that was lost with it stops no other site.
+    Guard::seeds("lost-region-opens-a-doubt", Abandonment, &[Progress, Soundness]),
+    // A till that has started over is parked until the roll call is over,
+    Guard::seeds("late-till-skips-the-roll-call", Abandonment, &[Causality]),
+    // and no courier merges its groups before all have answered.
+    Guard::seeds("courier-skips-the-roll-call", Abandonment, &[Causality]),
+    Guard::seeds("roll-call-awaits-nobody", Abandonment, &[Causality]),
+    // Nobody is shown a cut until every group that may be a cause is merged.
+    Guard::seeds("cut-amid-a-lost-regions-groups", Abandonment, &[Causality]),
+    Guard::seeds("pause-ends-before-the-merge", Abandonment, &[Causality]),
+    // A run that was parked before its till started over waits for the earlier ones that are parked afterwards.
+    Guard::scene("late-run-overtakes-its-elder", giving_up::a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_it, &[Causality]),
+    // A till answers once all that it has is on servers.
+    Guard::scene("till-answers-before-it-delivers", giving_up::a_till_that_is_heard_has_parked_all_that_its_region_lost, &[Durability]),
+    // One that was put back may have lost what others have seen.
+    Guard::scene("put-back-till-answers-for-its-past", giving_up::a_till_that_was_put_back_cannot_answer_for_its_past, &[Alarm]),
 
     // == Replication ==
     // A receipt waits for a peer's acknowledgement.

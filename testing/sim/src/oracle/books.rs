@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use seamline_core::rights::{
-    CLOSED_PREFIX, EARLY_REFUND_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, Page, RETURN_PREFIX,
-    RIGHT_PREFIX, Right, SeatMap, Slice, Spend, Supply, TWICE_PREFIX,
+    CLOSED_PREFIX, DEBT_PREFIX, EARLY_REFUND_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, Page,
+    RETURN_PREFIX, RIGHT_PREFIX, Right, SeatMap, Slice, Spend, Supply, TWICE_PREFIX, Terms,
 };
 use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
 use serde::de::DeserializeOwned;
@@ -180,7 +180,20 @@ fn loans(scopes: &BTreeMap<Scope, Rows>, was_restored: bool) -> Verdict<BTreeMap
     let loans = everywhere(OPEN_PREFIX)
         .chain(everywhere(CLOSED_PREFIX))
         .map(|(key, row)| decode::<Loan>(key, Some(row)));
-    loans.map(|loan| loan.map(|loan| (loan.grant.clone(), loan))).collect()
+    let mut all = BTreeMap::<Grant, Loan>::new();
+    for loan in loans {
+        let mut loan = loan?;
+        // A site books what its slice has of a lost grant's sales, and the item's keeper the rest.
+        if let Some(other) = all.remove(&loan.grant) {
+            let is_split =
+                [loan.terms, other.terms] == [Terms::Lost; 2] && (&loan.out & &other.out).is_empty();
+            Rule::NoOversell.require(is_split, || format!("{:?} has two loans", loan.grant))?;
+            loan.out = &loan.out | &other.out;
+            loan.moved.extend(other.moved);
+        }
+        all.insert(loan.grant.clone(), loan);
+    }
+    Ok(all)
 }
 
 pub(super) fn audit(
@@ -250,7 +263,11 @@ pub(super) fn require_whole(
         for sale in sales.made.iter().filter(|sale| is_kept(sale.dot)) {
             for Spend { grant, units, .. } in &sale.spends {
                 let is_out = loans.get(grant).map(|loan| &loan.out & units).unwrap_or_default();
-                let due = if sale.is_refunded(is_kept) { Units::default() } else { units.clone() };
+                let due = if sale.is_refunded(is_kept) {
+                    Units::default()
+                } else {
+                    units - &owed_for(grant, scopes)
+                };
                 Rule::NoLeak.require(is_out == due, || {
                     format!("of {}, {due:?} are sold, but {is_out:?} are out", sale.dot)
                 })?;
@@ -275,6 +292,13 @@ pub(super) fn require_whole(
         audit_item(stock, &stock.account(scopes)?, &out, &sales.forcings, &|_| Units::default())?;
     }
     Ok(())
+}
+
+/// The units of a grant's sales that are a debt, since the stock that they were of was added in lost decisions.
+fn owed_for(grant: &Grant, scopes: &BTreeMap<Scope, Rows>) -> Units {
+    let debts = scopes.values().flat_map(|rows| with_prefix(rows, DEBT_PREFIX));
+    let mut debts = debts.filter_map(|(key, row)| decode::<(Grant, Units, Units)>(key, Some(row)).ok());
+    debts.find(|(of, ..)| of == grant).map(|(_, unplaced, _)| unplaced).unwrap_or_default()
 }
 
 /// After a restore, the units of each sale that a right shows, and that nobody has refunded, must count as sold.

@@ -94,6 +94,23 @@ impl Oracle {
         self.sales.on_backup_begun();
     }
 
+    /// A region that is cut off hears nothing of what the others add or free.
+    pub fn on_region_cut_off(&mut self) {
+        self.sales.forcings.is_split = true;
+    }
+
+    /// To its seams' stock, and to the tills that start over, that is as a restore.
+    pub fn on_region_lost(&mut self) {
+        self.was_restored = true;
+        self.sales.on_restored();
+    }
+
+    /// An operator has accepted that what these writers have made so far may be missing.
+    pub fn accept_loss_of(&mut self, writers: &BTreeSet<WriterId>) {
+        self.excuse_losses_of(writers);
+        self.loss = Some(Loss { kept: Past::default(), before: self.history.everything() });
+    }
+
     /// Adds what a device with these writers has just read to what it knows.
     pub fn learn(
         &mut self,

@@ -1,99 +1,240 @@
-//! North's region is lost with its last sales, and an operator gives it up, in the steps of `seamline cluster give-up-region`.
+//! North's region is lost with its last sales, and an operator gives it up.
 
-use seamline_core::ServerId;
-use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress};
+use seamline_core::{ServerId, Shape, Units};
+use seamline_server::Absence;
+#[cfg(test)]
+use seamline_server::{Order, RollStage, Ruling};
 
 use super::far_hosts::three_regions;
 use super::outboxes::{go_online, require_sold, sell, until_received};
-use super::voters::force;
-use super::{catch_moment, ids, ms, stage};
-use crate::ousting::insist;
-use crate::plan::scope;
-use crate::steps::{FOR_GOOD, heal};
-use crate::stranding;
-use crate::violation::Verdict;
+use super::{catch_moment, edit, ids, ms, stage};
+use crate::abandonment::{FIRST, absent, give_the_flag, give_the_order, lose_the_region};
+use crate::oracle::{Bucket, Stock};
+use crate::plan::{Plan, STOCK_SCOPES, scope};
+use crate::steps::{FOR_GOOD, finish_changes, heal};
+use crate::story::rows_of_scopes;
+use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
-const REGION: &str = "region-0";
-const HOST: ServerId = ServerId(1);
 const FAR_HOST: ServerId = ServerId(4);
 const TILL: usize = 0;
+const OTHER: usize = 1;
+
+fn enrolled(plan: Plan) -> Verdict<World> {
+    let mut world = stage(Plan { steward: FAR_HOST, ..plan }, 0)?;
+    world.enrol_all().map(|()| world)
+}
+
+fn cut_off(world: &mut World) {
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6, 7, 8, 9]), false, FOR_GOOD);
+}
 
 /// Of the till's 30 sales, ten are everywhere, ten were only in the region and have left its outbox, and ten are parked.
-fn lose_the_region() -> Verdict<World> {
-    let mut world = stage(three_regions(2), 0)?;
-    sell(&mut world, 0..10, 20)?;
+fn lose_ten_sales(world: &mut World) -> Verdict {
+    sell(world, 0..10, 20)?;
     world.run_for(ms(2000))?;
-    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6, 7, 8, 9]), true, FOR_GOOD);
-    sell(&mut world, 10..20, 20)?;
+    cut_off(world);
+    sell(world, 10..20, 20)?;
     world.run_for(ms(600))?;
     assert!(world.handhelds[TILL].status(world.now).is_some_and(|it| it.is_synced()));
-    world.darken(HOST, FOR_GOOD);
-    world.has_lost_a_region = true;
-    ids(&[1, 2, 3]).iter().for_each(|id| world.hosts.get_mut(id).expect("it exists").is_gone = true);
-    sell(&mut world, 20..30, 20)?;
-    until_received(&mut world)?;
-    world.take_offline(TILL, FOR_GOOD);
-    insist(&mut world, FAR_HOST, &Order::EndRegion(REGION.into()), |it| it.placement.is_ending(HOST))?;
-    world.run_for(ms(15_000)).map(|()| world)
+    lose_the_region(world, FIRST);
+    sell(world, 20..30, 20)?;
+    until_received(world)
 }
 
-fn is_heard(world: &mut World) -> bool {
-    let ending = format!("/region/{HOST}/{}", world.handhelds[TILL].identity.device);
-    world.inspect(FAR_HOST, scope("root")).is_ok_and(|rows| rows.keys().any(|key| key.ends_with(&ending)))
+#[cfg(test)]
+fn stage_of(world: &mut World) -> Option<RollStage> {
+    world.lost_region_at(FAR_HOST).filter(|lost| lost.number() > 0).map(|lost| lost.stage())
 }
 
-fn tell_root(world: &mut World, call: DeviceCall, agreed: DeviceAnswer) -> Verdict {
-    stranding::insist(world, |world| {
-        let answer = world.call(FAR_HOST, scope("root"), call.clone());
-        (answer.as_ref() != Some(&agreed)).then(|| format!("{call:?} gets {answer:?}"))
-    })?;
-    world.run_for(ms(500))
-}
-
-fn give_up(world: &mut World, has_flag: bool) -> Verdict {
-    let end_doubt =
-        |world: &mut World| tell_root(world, DeviceCall::EndDoubt, DeviceAnswer::EndDoubt(Progress::Agreed));
-    tell_root(world, DeviceCall::BeginDoubt, DeviceAnswer::BeginDoubt(Progress::Agreed))?;
-    if has_flag {
-        end_doubt(world)?;
-    }
-    let is_gone = |overview: &Overview| overview.placement.removed.contains_key(&HOST);
-    insist(world, FAR_HOST, &Order::GiveUpRegion(REGION.into()), is_gone)?;
-    catch_moment(world, "all is merged", |world| {
-        let rows = world.inquire_rows(FAR_HOST, scope("root"));
-        rows.is_some_and(|rows| !rows.keys().any(|key| key.starts_with("$parking/")))
-    })?;
-    force(world, FAR_HOST)?;
-    if has_flag { Ok(()) } else { end_doubt(world) }
+fn require_absent(world: &mut World, due: &[(usize, Absence)]) -> Verdict {
+    world.run_for(ms(30_000))?;
+    let absent = absent(world);
+    Rule::Alarm.require(absent == due, || format!("{absent:?} are waited for, and not {due:?}"))
 }
 
 /// It dies as soon as it is off the list.
 #[cfg_attr(test, test)]
 pub(crate) fn a_till_that_is_heard_has_parked_all_that_its_region_lost() -> Verdict {
-    let mut world = lose_the_region()?;
-    assert!(!is_heard(&mut world));
+    let mut world = enrolled(three_regions(2))?;
+    lose_ten_sales(&mut world)?;
+    world.take_offline(TILL, FOR_GOOD);
+    give_the_order(&mut world, FIRST)?;
+    require_absent(&mut world, &[(TILL, Absence::Silent)])?;
+    sell(&mut world, 30..3000, 2000)?;
     go_online(&mut world);
-    catch_moment(&mut world, "the till is heard", is_heard)?;
+    catch_moment(&mut world, "the till is heard", |world| absent(world).is_empty())?;
     world.wipe_device(TILL, FOR_GOOD);
-    give_up(&mut world, false)?;
+    finish_changes(&mut world)?;
     heal(&mut world)?;
     assert_eq!(world.plan.topology.voters(scope("north")), ids(&[4, 5, 6]));
-    require_sold(&mut world, 30)
+    require_sold(&mut world, 3000)
 }
 
 #[test]
 fn a_till_that_calls_after_the_flag_starts_over_alone() -> Verdict {
-    let mut world = lose_the_region()?;
-    give_up(&mut world, true)?;
+    let mut world = enrolled(three_regions(2))?;
+    lose_ten_sales(&mut world)?;
+    world.take_offline(TILL, FOR_GOOD);
+    give_the_order(&mut world, FIRST)?;
+    give_the_flag(&mut world)?;
     world.run_for(ms(20_000))?;
     require_sold(&mut world, 20)?;
     heal(&mut world)?;
     require_sold(&mut world, 30)?;
-    let rows = world.inspect(FAR_HOST, scope("root"))?;
-    let doubts = rows.iter().find(|(key, _)| key.starts_with("$doubts/")).map(|(_, row)| row.count);
-    assert_eq!(doubts, Some(2), "the till has stopped the cluster");
+    assert!(!world.has_doubted(), "the till has stopped the cluster");
     Ok(())
+}
+
+/// The backlog takes many seconds to merge, and only ten of its sales can be anybody's cause.
+#[test]
+fn other_sites_pause_for_the_last_moments_and_not_for_the_outage() -> Verdict {
+    let mut world = enrolled(three_regions(1))?;
+    lose_ten_sales(&mut world)?;
+    sell(&mut world, 30..20_000, 20)?;
+    give_the_order(&mut world, FIRST)?;
+    catch_moment(&mut world, "the pause begins", |world| stage_of(world) == Some(RollStage::Merging))?;
+    catch_moment(&mut world, "the pause ends", |world| stage_of(world) == Some(RollStage::Over))?;
+    let sold = world.inquire_rows(FAR_HOST, scope("north")).expect("it serves")["sold"].count;
+    assert!((20..5000).contains(&sold), "the pause has lasted for {sold} sales");
+    heal(&mut world)?;
+    require_sold(&mut world, 20_000)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_that_was_put_back_cannot_answer_for_its_past() -> Verdict {
+    let mut world = enrolled(three_regions(2))?;
+    world.back_up_device(TILL);
+    lose_ten_sales(&mut world)?;
+    assert!(world.restore_device(TILL, ms(0)));
+    give_the_order(&mut world, FIRST)?;
+    require_absent(&mut world, &[(TILL, Absence::PutBack)])
+}
+
+#[test]
+fn a_revoked_till_is_waited_for_unless_its_region_had_heard_of_that() -> Verdict {
+    let mut world = enrolled(three_regions(3))?;
+    let revoke = |world: &mut World, device: usize| {
+        let device = world.handhelds[device].identity.device;
+        catch_moment(world, "it is revoked", |world| world.rule_on(device, Ruling::Revoked).is_none())
+    };
+    revoke(&mut world, OTHER)?;
+    lose_ten_sales(&mut world)?;
+    revoke(&mut world, TILL)?;
+    give_the_order(&mut world, FIRST)?;
+    require_absent(&mut world, &[(TILL, Absence::Revoked)])
+}
+
+#[test]
+fn a_till_tells_of_one_that_enrolled_in_the_last_moments() -> Verdict {
+    let mut world = enrolled(three_regions(1))?;
+    cut_off(&mut world);
+    let newcomer = world.add_device(scope("north"));
+    world.enrol(newcomer)?;
+    world.take_offline(newcomer, FOR_GOOD);
+    sell(&mut world, 0..1, 20)?;
+    world.run_for(ms(600))?;
+    lose_the_region(&mut world, FIRST);
+    give_the_order(&mut world, FIRST)?;
+    require_absent(&mut world, &[(TILL, Absence::Stranger)])
+}
+
+/// The later run is parked first. Its name may sort either way.
+#[cfg_attr(test, test)]
+pub(crate) fn a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_it() -> Verdict {
+    for seed in 0..4 {
+        let mut world = stage(Plan { steward: FAR_HOST, ..three_regions(2) }, seed)?;
+        let [bucket, _] = Bucket::all_in(scope("north"));
+        world.with_app(OTHER, |app| app.watch(Shape::new(bucket.scope, bucket.prefix())))?;
+        world.enrol_all()?;
+        world.take_offline(OTHER, FOR_GOOD);
+        cut_off(&mut world);
+        sell(&mut world, 0..1000, 20)?;
+        edit(&mut world, TILL)?;
+        world.run_for(ms(5000))?;
+        lose_the_region(&mut world, FIRST);
+        for _ in 0..2 {
+            world.stop_device(TILL, ms(0));
+            world.run_for(ms(100))?;
+            edit(&mut world, TILL)?;
+            until_received(&mut world)?;
+        }
+        world.handhelds[OTHER].offline_until = world.now;
+        give_the_order(&mut world, FIRST)?;
+        heal(&mut world)?;
+    }
+    Ok(())
+}
+
+/// The tills are of north, and the one item is north's or the root's. A stock scope in north's region may keep it.
+fn with_item(owner: &str, units: u64, has_stock_scope: bool) -> Verdict<World> {
+    let mut plan = Plan { stock: vec![Stock::new(0, scope(owner), false, units)], ..three_regions(3) };
+    if has_stock_scope {
+        plan.topology.scopes.insert(scope(STOCK_SCOPES[0]), ids(&[1, 2, 3]));
+        plan.topology.stock_scopes.insert(scope(STOCK_SCOPES[0]));
+    }
+    enrolled(plan)
+}
+
+/// The till's sale is lost for good. A customer then buys all that is free, and the oracle judges that sale.
+fn lose_the_sale_and_sell_off(world: &mut World) -> Verdict {
+    world.run_for(ms(3000))?;
+    assert_eq!(world.oracle.sales.made.len(), 1, "the till has sold nothing");
+    world.take_offline(TILL, FOR_GOOD);
+    lose_the_region(world, FIRST);
+    give_the_order(world, FIRST)?;
+    give_the_flag(world)?;
+    world.run_for(ms(40_000))?;
+    let account = world.plan.stock[0].clone().account(&rows_of_scopes(world)?)?;
+    let free: u64 = account.free.values().map(Units::len).sum();
+    world.with_app(2, |app| app.insist(0, free.max(1)))?;
+    world.run_for(ms(5000))?;
+    assert_eq!(world.oracle.sales.made.len(), 1 + usize::from(free > 0), "what is free does not sell");
+    Ok(())
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn what_was_free_at_a_lost_seam_is_not_sold_again() -> Verdict {
+    let mut world = with_item("north", 3, false)?;
+    cut_off(&mut world);
+    world.with_app(TILL, |app| app.insist(0, 1))?;
+    lose_the_sale_and_sell_off(&mut world)
+}
+
+/// Outside the region, north has no row for its slice.
+#[cfg_attr(test, test)]
+pub(crate) fn what_a_lost_site_was_first_dealt_is_not_sold_again() -> Verdict {
+    let mut world = with_item("root", 100, false)?;
+    cut_off(&mut world);
+    world.with_app(TILL, |app| app.insist(0, 1))?;
+    lose_the_sale_and_sell_off(&mut world)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn what_was_handed_back_to_a_lost_seam_is_not_sold_again() -> Verdict {
+    let mut world = with_item("north", 1, false)?;
+    world.with_app(OTHER, |app| app.hold_one(0))?;
+    heal(&mut world)?;
+    cut_off(&mut world);
+    world.with_app(OTHER, |app| app.end_shift())?;
+    world.run_for(ms(1000))?;
+    world.with_app(TILL, |app| app.insist(0, 1))?;
+    lose_the_sale_and_sell_off(&mut world)
+}
+
+/// The region hears the other sites give their slices back, and is no longer heard.
+#[cfg_attr(test, test)]
+pub(crate) fn what_other_sites_gave_back_to_a_lost_seam_is_not_sold_again() -> Verdict {
+    let mut world = with_item("root", 100, true)?;
+    world.with_app(TILL, |app| app.insist(0, 85))?;
+    catch_moment(&mut world, "the other sites have been asked", |world| {
+        [(4, "south"), (7, "west")].into_iter().all(|(host, site)| {
+            let rows = world.inquire_rows(ServerId(host), scope(site)).unwrap_or_default();
+            rows.keys().any(|key| key.starts_with("$notice/") || key.starts_with("$item/"))
+        })
+    })?;
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6, 7, 8, 9]), true, FOR_GOOD);
+    lose_the_sale_and_sell_off(&mut world)
 }
 
 #[test]
@@ -101,9 +242,8 @@ fn a_region_that_is_running_is_not_given_up() -> Verdict {
     let mut world = stage(three_regions(1), 0)?;
     ids(&[1, 2]).into_iter().for_each(|host| world.cut_server_power(host, FOR_GOOD));
     for _ in 0..100 {
-        for order in [Order::EndRegion(REGION.into()), Order::GiveUpRegion(REGION.into())] {
-            assert_eq!(world.give_order(FAR_HOST, &order).map(|it| it.placement.topology.version), Some(1));
-        }
+        let overview = world.give_order(FAR_HOST, &Order::GiveUpRegion(FIRST.name()));
+        assert_eq!(overview.map(|it| it.placement.topology.version), Some(1));
         world.run_for(ms(100))?;
     }
     Ok(())

@@ -198,11 +198,15 @@ impl World {
     /// Starts the apps' traffic and the faults. Each goes on until its flag is cleared.
     pub fn begin_turmoil(&mut self) {
         self.begin_traffic();
-        self.has_faults = true;
-        self.agenda.schedule(self.now + self.dice.up_to(self.plan.fault_gap), Happening::Fault);
+        self.begin_faults();
         if !self.plan.changes.is_empty() {
             self.agenda.schedule(self.now, Happening::Change);
         }
+    }
+
+    pub fn begin_faults(&mut self) {
+        self.has_faults = true;
+        self.agenda.schedule(self.now + self.dice.up_to(self.plan.fault_gap), Happening::Fault);
     }
 
     pub fn begin_traffic(&mut self) {

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use seamline_core::{EditionId, Incarnation, Issuance, ServerId};
+use seamline_core::protocol::Read;
+use seamline_core::rights::Enrolment;
+use seamline_core::{EditionId, Incarnation, Issuance, Row, Scope, ServerId};
 use seamline_server::{
-    DeviceCall, Doubt, Inquiry, Missing, NotedChange, OperatorChange, Reason, Records, RecoveryStage,
+    DeviceCall, Doubt, Event, Inquiry, LostRegion, Missing, NotedChange, OperatorChange, Reason, Records,
+    RecoveryStage, SessionId,
 };
 
 use super::inspector::read_whole;
-use super::{Fate, Happening, World};
+use super::{Fate, Happening, Node, World};
+use crate::steps::heal;
+use crate::stranding::insist;
 use crate::violation::{Rule, Verdict};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -49,6 +54,42 @@ impl World {
             server.inquire(&Inquiry::Read(read), now).ok()
         })?;
         Some(Doubt::of_rows(incarnation, rows.iter().map(|it| (it.0.as_str(), &it.1))))
+    }
+
+    /// What a server knows of a region that was given up, if it serves.
+    pub fn lost_region_at(&mut self, id: ServerId) -> Option<LostRegion> {
+        let key = LostRegion::key(self.plan.topology.incarnation);
+        Some(LostRegion::of_row(&self.read_row(id, self.plan.topology.root, key)?))
+    }
+
+    fn read_row(&mut self, id: ServerId, scope: Scope, key: String) -> Option<Row> {
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let server = self.host(id).server.as_mut()?;
+        let read = Read { scope, keys: vec![key], prefixes: Vec::new(), after: None };
+        let rows = read_whole(read, |read| server.inquire(&Inquiry::Read(read), now).ok())?;
+        Some(rows.first().map(|keyed| keyed.1.clone()).unwrap_or_default())
+    }
+
+    /// Puts every device on its home's roll, which its certificate alone does not.
+    pub fn enrol_all(&mut self) -> Verdict {
+        (0..self.handhelds.len()).try_for_each(|device| self.enrol(device))?;
+        heal(self)
+    }
+
+    pub fn enrol(&mut self, device: usize) -> Verdict {
+        let identity = self.handhelds[device].identity.clone();
+        let (home, key) = (identity.home, Enrolment::key(identity.device));
+        let (key_hash, issuers, terms, certified_unix_s) = Default::default();
+        let enrolment = Enrolment { identity, key_hash, issuers, terms, certified_unix_s };
+        let id = self.plan.topology.hosts(home)[0];
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let server = self.host(id).server.as_mut().expect("the server is running");
+        server.handle(Event::Enrol(SessionId(u64::MAX), enrolment), now).expect("its disk is sound");
+        self.wake(Node::Server(id), self.now);
+        insist(self, |world| {
+            let row = world.read_row(id, home, key.clone());
+            row.is_none_or(|row| !row.is_written()).then(|| format!("device {device} is never enrolled"))
+        })
     }
 
     /// Whether any server has begun a doubt, or has taken a seam for forked.

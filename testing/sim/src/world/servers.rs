@@ -314,7 +314,8 @@ impl World {
                 let handheld = &mut self.handhelds[self.wires[wire_of(session).0].device];
                 handheld.issued_unix_s = super::TODAY_UNIX_S;
             }
-            Action::Enrolled(..) => unreachable!("simulated devices are born with certificates"),
+            // Simulated devices are born with certificates.
+            Action::Enrolled(..) => {}
         }
         Ok(())
     }

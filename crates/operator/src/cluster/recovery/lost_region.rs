@@ -1,33 +1,29 @@
 //! `seamline cluster give-up-region`: going on without a region that is lost, and without a restore.
 //!
-//! 1. Its servers are shut out. Its tills park, at their far hosts, what only those servers had.
-//! 2. A doubt is opened, since those groups come without their causes. Its end voids every bookmark from before, so a till that
-//!    calls later starts over alone.
-//! 3. The far hosts take over the scopes, and merge what is parked.
-//! 4. The seams are forced. Their books then have every sale that was parked.
-//!
-//! The doubt ends at once. No stock is frozen, and no list has every till that may have sold, so without the flag nothing is done.
+//! It gives one order, and the servers do the rest: they force the region's seams, freeze their stock, and [call the roll](LostRegion)
+//! of its devices. So the command only watches, and may be interrupted or repeated. Its flag ends the roll call.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use seamline_core::protocol::Read;
-use seamline_core::{Format, Identity, Scope, ServerId};
-use seamline_server::{DeviceAnswer, DeviceCall, Doubt, Notice, Order, Overview, Progress};
+use anyhow::{Result, bail, ensure};
+use seamline_core::rights::{key_of_freezing, key_of_loss};
+use seamline_core::{Format, Identity, Row, Scope};
+use seamline_server::{
+    Absence, CHARTER_KEY, DeviceAnswer, DeviceCall, LostRegion, Order, Progress, RollStage,
+};
 use tokio::time::sleep;
 
-use super::lost_history::{self, LostHistory, Stage};
 use crate::cluster::change::SellTwice;
-use crate::cluster::order_to_force;
-use crate::cluster::roster::roster_of;
-use crate::operator::{Operator, POLL_INTERVAL};
+use crate::operator::Operator;
 use crate::terminal::printable;
 
-/// For a till that is parking to call again, start over, and deliver.
-const CALLING_TIME: Duration = Duration::from_secs(15);
-const ROLL_INTERVAL: Duration = Duration::from_millis(500);
-const MAY_SELL_TWICE: &str = "nothing was changed. Once a region is given up, a unit that was sold in its last moments can be sold again. \
-    Let its tills call, and then add --accept-selling-twice. That lists those which have not, so withdraw what they have sold";
+/// For a till to call again, be told to start over, and deliver.
+const CALLING_TIME: Duration = Duration::from_secs(20);
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const STILL_WAITING: &str = "those devices are still waited for. Until they have called, each device that saw the region's last moments gets receipts, and \
+    is shown nothing. The wait ends by itself, and running this again shows how it stands. To stop waiting, add --accept-selling-twice";
+const FROZEN: &str = "The stock that its seams had is frozen. Check it against the payments of any till that is listed above, and \
+    then run `seamline release-frozen`.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each.";
 
 pub async fn give_up_region(
     operator: &mut Operator<'_>,
@@ -38,90 +34,124 @@ pub async fn give_up_region(
         operator.format() >= Format::V36,
         "the cluster has no far hosts until it is finalized at format 36"
     );
-    let overview = operator.overview();
-    let lost = overview.placement.topology.servers_in(&region);
-    ensure!(!lost.is_empty() || !orphans(overview).is_empty(), "no server is in a region named {region}");
-    let root = overview.placement.topology.root;
-    for &server in overview.placement.topology.servers.keys().filter(|server| !lost.contains(server)) {
-        ensure!(
-            overview.serves(server, root),
-            "server {server} is not serving either: start or replace it first"
-        );
+    let lost = order(operator, &region).await?;
+    say!(operator, "{} is given up, and its scopes are with their far hosts.", printable(&region));
+    let absent = call_the_roll(operator, is_accepted).await?;
+    for (Identity { device, name, home, .. }, absence) in absent.iter().flatten() {
+        say!(operator, "{home}/{} ({device}): {absence}", printable(name));
     }
-    ensure!(is_accepted, MAY_SELL_TWICE);
-    if !lost.is_empty() {
-        carry_out(operator, &Order::EndRegion(region.clone())).await?;
-        say!(operator, "The servers of {region} are shut out for good. Its tills are being heard.");
-        let unheard = call_the_tills(operator).await?;
-        for Identity { device, name, home, .. } in &unheard {
-            say!(operator, "{home}/{} ({device}): It has not called.", printable(name));
-        }
+    if is_accepted {
+        let (root, call) =
+            (operator.overview().placement.topology.root, DeviceCall::EndRollCall(lost.number()));
+        operator.until_answered(root, &call, &DeviceAnswer::EndRollCall(Progress::Agreed)).await?;
     }
-    let mut doubt = LostHistory { stage: Some(Stage::Lost), unheard: Vec::new() };
-    begin_doubt(operator).await?;
-    doubt.give_up(operator).await?;
-    carry_out(operator, &Order::GiveUpRegion(region.clone())).await?;
-    say!(operator, "Its scopes are with their far hosts, which are merging what was parked.");
-    for scope in orphans(operator.overview()) {
-        until_merged(operator, scope).await?;
+    for &scope in lost.homes() {
+        until_frozen(operator, scope).await?;
     }
-    for scope in orphans(operator.overview()) {
-        let order = order_to_force(operator, scope).await?;
-        carry_out(operator, &order).await?;
-    }
-    say!(
-        operator,
-        "{region} is given up, and its scopes serve. Each has one copy until `seamline cluster show` says that its other hosts \
-         have it.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each."
-    );
+    say!(operator, "Its scopes serve. {FROZEN}");
+    ensure!(is_accepted || absent.is_none(), STILL_WAITING);
     Ok(())
 }
 
-async fn carry_out(operator: &mut Operator<'_>, order: &Order) -> Result<()> {
-    operator.until_agreed(order).await?;
-    operator.until_done(order).await
-}
-
-/// The scopes whose seams have lost their quorum to removed servers that are shut out.
-fn orphans(overview: &Overview) -> Vec<Scope> {
-    let placement = &overview.placement;
-    let is_gone = |voter: &&ServerId| placement.shut_out.contains(voter) && placement.is_former(**voter);
-    let is_orphan = |&scope: &Scope| {
-        let voters = overview.voters(scope);
-        2 * voters.iter().filter(is_gone).count() >= voters.len()
-    };
-    placement.topology.scopes.keys().copied().filter(is_orphan).collect()
-}
-
-/// Returns the tills that have not delivered.
-async fn call_the_tills(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {
+/// Gives the order, unless that was done.
+async fn order(operator: &mut Operator<'_>, region: &str) -> Result<LostRegion> {
+    let is_new = !operator.overview().placement.topology.servers_in(region).is_empty();
+    if is_new {
+        let order = Order::GiveUpRegion(region.to_owned());
+        operator.until_agreed(&order).await?;
+        operator.until_done(&order).await?;
+    }
     let began_at = Instant::now();
     loop {
-        let (unheard, homes) = roster_of(operator, DeviceCall::Undelivered).await?;
-        ensure!(homes.unserved.is_empty(), "start the far hosts of those scopes, and run this again");
-        if unheard.is_empty() || began_at.elapsed() > CALLING_TIME {
-            return Ok(unheard);
+        let lost = read(operator).await?;
+        if lost.number() > 0 && lost.region() == region {
+            return Ok(lost);
         }
-        sleep(ROLL_INTERVAL).await;
+        // The server that answers may have heard of the order before its cut has.
+        let may_come =
+            is_new || operator.overview().charters.keys().any(|&it| operator.overview().is_orphan(it));
+        ensure!(
+            may_come && began_at.elapsed() < CALLING_TIME,
+            "no server is in a region named {}",
+            printable(region)
+        );
+        sleep(LOOK_INTERVAL).await;
     }
 }
 
-async fn begin_doubt(operator: &mut Operator<'_>) -> Result<()> {
-    let root = operator.overview().placement.topology.root;
-    while operator.tell_home(root, DeviceCall::BeginDoubt).await?
-        != DeviceAnswer::BeginDoubt(Progress::Agreed)
-    {
-        sleep(POLL_INTERVAL).await;
+async fn read(operator: &mut Operator<'_>) -> Result<LostRegion> {
+    let topology = &operator.overview().placement.topology;
+    let (root, key) = (topology.root, LostRegion::key(topology.incarnation));
+    Ok(LostRegion::of_row(&operator.read_row(root, &key).await?))
+}
+
+/// Returns the devices that are still waited for, or none if the roll call is over.
+async fn call_the_roll(
+    operator: &mut Operator<'_>,
+    is_accepted: bool,
+) -> Result<Option<Vec<(Identity, Absence)>>> {
+    let (began_at, mut has_explained) = (Instant::now(), false);
+    loop {
+        let lost = read(operator).await?;
+        if lost.stage() == RollStage::Over {
+            return Ok(None);
+        } else if began_at.elapsed() >= CALLING_TIME {
+            let absent = absent(operator, &lost).await?;
+            if is_accepted || !absent.is_empty() {
+                return Ok(Some(absent));
+            } else if !std::mem::replace(&mut has_explained, true) {
+                say!(
+                    operator,
+                    "Every device has called. Their edits are merged once every server runs, and most hosts of each scope have a copy."
+                );
+            }
+        }
+        sleep(LOOK_INTERVAL).await;
     }
-    lost_history::until_all_have(operator, Doubt::is_open).await;
+}
+
+async fn absent(operator: &mut Operator<'_>, lost: &LostRegion) -> Result<Vec<(Identity, Absence)>> {
+    let mut all = Vec::new();
+    for &home in lost.homes().iter().filter(|&&home| !lost.has_heard(home)) {
+        let DeviceAnswer::Undelivered(absent) = operator.ask_home(home, DeviceCall::Undelivered).await?
+        else {
+            bail!("a server did not list its devices")
+        };
+        all.extend(absent);
+    }
+    all.sort_by(|(one, _), (other, _)| (one.home, &one.name).cmp(&(other.home, &other.name)));
+    Ok(all)
+}
+
+/// Waits until a scope's seam, if it was lost, has been forced and has frozen every item.
+async fn until_frozen(operator: &mut Operator<'_>, scope: Scope) -> Result<()> {
+    let (began_at, mut has_explained) = (Instant::now(), false);
+    while !is_frozen(operator, scope).await? {
+        if began_at.elapsed() >= CALLING_TIME && !std::mem::replace(&mut has_explained, true) {
+            say!(
+                operator,
+                "The seam of {scope} is still freezing its stock, or waits for a server that is not running."
+            );
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
     Ok(())
 }
 
-async fn until_merged(operator: &mut Operator<'_>, home: Scope) -> Result<()> {
-    let scope = operator.overview().placement.topology.root;
-    let read = Read { scope, keys: Vec::new(), prefixes: vec![Notice::prefix(home)], after: None };
-    while operator.read_all(read.clone()).await?.iter().any(|entry| entry.row.is_written()) {
-        sleep(POLL_INTERVAL).await;
+async fn is_frozen(operator: &mut Operator<'_>, scope: Scope) -> Result<bool> {
+    operator.refresh().await?;
+    let overview = operator.overview();
+    if overview.is_orphan(scope) {
+        return Ok(false);
     }
-    Ok(())
+    let (root, key) =
+        (overview.placement.topology.root, key_of_loss(overview.placement.topology.incarnation, scope));
+    let forced_at = overview.charters[&scope].forced_at.0;
+    let epoch_of = |row: Row| row.decided().map_or(0, |version| version.dot.sequence);
+    // One host answers all three reads, so its cut has the force by the second. A seam that kept its quorum has no loss.
+    if epoch_of(operator.read_row(scope, CHARTER_KEY).await?) < forced_at {
+        return Ok(false);
+    }
+    let epoch = epoch_of(operator.read_row(root, &key).await?);
+    Ok(epoch == 0 || operator.read_row(scope, &key_of_freezing(epoch)).await?.is_written())
 }

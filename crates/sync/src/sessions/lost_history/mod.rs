@@ -21,7 +21,7 @@ mod witnesses;
 
 use std::collections::BTreeSet;
 
-use seamline_cluster::{Current, Doubt, MissedCut, SessionId};
+use seamline_cluster::{Current, Doubt, LostRegion, MissedCut, RollStage, SessionId};
 use seamline_core::protocol::{Goodbye, ToServer};
 use seamline_core::{DeviceId, Group, Op, ServerId, codec, fail_point};
 use seamline_log::Census;
@@ -43,6 +43,7 @@ use crate::outbox::Outbox;
 pub(super) struct LostHistory {
     /// As of the latest cut.
     doubt: Doubt,
+    pub region: LostRegion,
     /// Whether this server has met a fork, which the root may not say yet.
     has_met_fork: bool,
     past_forks: PastForks,
@@ -59,6 +60,11 @@ pub(super) struct LostHistory {
 
 impl LostHistory {
     pub fn stops_cuts(&self) -> bool {
+        self.is_in_doubt()
+            || (self.region.stage() == RollStage::Merging && !fail_point!("cut-amid-a-lost-regions-groups"))
+    }
+
+    fn is_in_doubt(&self) -> bool {
         self.has_met_fork || (self.doubt.stops_cuts() && !fail_point!("cut-during-doubt"))
     }
 
@@ -84,6 +90,7 @@ impl LostHistory {
                 self.heard.clear();
             }
             self.doubt = doubt;
+            self.region = LostRegion::load(current)?;
         }
         Ok(())
     }
@@ -127,7 +134,7 @@ impl LostHistory {
         if self.has_met_fork {
             clerk.submit_once(note(self.doubt.key_of_fork(), current), current)?;
         }
-        if self.stops_cuts() {
+        if self.is_in_doubt() {
             self.begin_doubt(self.doubt.count | 1, clerk, current)?;
         } else if self.stops_grants() {
             clerk.submit_once(Doubt::hindrance(self.doubt.count | 1, current.topology), current)?;
@@ -174,7 +181,7 @@ impl LostHistory {
             return Ok(());
         };
         let reunion = self.reunion.get_or_insert_with(|| census.held.clone());
-        if reunion.positions().filter(|&it| !outbox.await_position(it, current.state)).count() > 0 {
+        if !outbox.await_frontier(reunion, current.state) {
             return Ok(());
         }
         for (version, missed) in &self.doubt.missed {
@@ -211,13 +218,15 @@ impl Sessions {
     pub(super) fn follow_lost_history(&mut self, applied: Option<&Applied>, current: &Current) -> Result<()> {
         let history = &mut self.lost_history;
         let was_showing = !history.stops_cuts();
-        if applied.is_none_or(|it| it.rows.iter().any(|(_, (key, _))| Doubt::has_key(key))) {
+        let is_news = |key: &str| Doubt::has_key(key) || key.starts_with(LostRegion::PREFIX);
+        if applied.is_none_or(|it| it.rows.iter().any(|(_, (key, _))| is_news(key))) {
             history.load(current)?;
         }
         history.look_for_fork(applied, &mut self.uploads.clerk, current)?;
         if !history.stops_grants() {
             history.shortages.offer_again(&mut self.outbox);
-        } else if was_showing && history.stops_cuts() {
+        }
+        if was_showing && history.stops_cuts() {
             // Each calls again, so that no feed, read or claim has to stop half way.
             let open = self.sessions.iter().filter(|(_, session)| matches!(session.phase, Phase::Open(_)));
             for id in Vec::from_iter(open.map(|(&id, _)| id)) {
@@ -272,6 +281,9 @@ impl Sessions {
             history.reunion = None;
             return Ok(());
         }
+        if current.may_lack_lost_region()? {
+            return Ok(());
+        }
         let census = census().filter(|_| current.state.hosts(current.topology.root));
         let whole_census = census.as_ref().filter(|census| census.absent.is_empty());
         history.cuts.tick(whole_census, current);
@@ -290,6 +302,10 @@ impl Sessions {
                 bereft.push((id, identity.device));
             }
         }
+        // The loss of those is known, and the stock that they may have sold is frozen.
+        history
+            .witnesses
+            .forget(|cut| history.region.has_written(cut) && !fail_point!("lost-region-opens-a-doubt"));
         history.judge_witnesses(census.as_ref(), &mut self.uploads.clerk, current)?;
         history.find_missed_cuts(census.as_ref(), (&mut self.uploads.clerk, &mut self.outbox), current)?;
         for (id, device) in bereft {

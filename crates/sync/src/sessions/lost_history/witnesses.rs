@@ -51,6 +51,10 @@ impl Witnesses {
         }
     }
 
+    pub fn forget(&mut self, is_explained: impl Fn(Position) -> bool) {
+        self.0.retain(|_, witness| !is_explained(witness.cut));
+    }
+
     /// Call it at every tick. Returns a witness whose cut has been missed or lost for too long to be merely on its way.
     pub fn judge(&mut self, census: Option<&Census>, current: &Current) -> Option<(Finding, &Witness)> {
         self.0.retain(|_, witness| census.is_none_or(|census| !census.held.includes(witness.cut)));

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use seamline_cluster::{Action, Current, SessionId};
+use seamline_cluster::{Action, Current, RollStage, SessionId};
 use seamline_core::protocol::{Goodbye, Hello, OwnGroup, ToDevice, ToServer, Upload};
 use seamline_core::{DeviceId, Edit, LifeId, Negotiated, RunId, Scope, fail_point};
 use seamline_seam::Seams;
@@ -238,9 +238,14 @@ impl Sessions {
 
     /// Goes back by one run, or begins with the run that it has come to. A dishonest device's may follow each other in a circle.
     fn choose_run(&mut self, origin: Origin, current: &Current) -> Result<()> {
+        let is_held = self.holds_late_groups(origin.0, current)?;
         let (state, runs) = (current.state, &mut self.courier(origin).waiting_runs);
         let run = runs.pop();
         match rows::first(origin, run, state)? {
+            Some(parked) if is_held && parked.may_lack_causes() => {
+                runs.clear();
+                return Ok(());
+            }
             Some(Parked { name, follows: Some(earlier), .. })
                 if !runs.contains(&earlier.run)
                     && !fail_point!("parked-runs-merge-in-any-order")
@@ -261,6 +266,13 @@ impl Sessions {
         }
         self.couriers.make_due(origin);
         Ok(())
+    }
+
+    /// Whether the groups that may lack causes must wait for a roll call.
+    fn holds_late_groups(&self, home: Scope, current: &Current) -> Result<bool> {
+        let region = &self.lost_history.region;
+        let is_calling = region.awaits(home) && region.stage() == RollStage::Calling;
+        Ok((is_calling || current.may_lack_lost_region()?) && !fail_point!("courier-skips-the-roll-call"))
     }
 
     fn read_page(&mut self, origin: Origin, first: OwnGroup, current: &Current) -> Result<Page> {
@@ -286,6 +298,7 @@ impl Sessions {
         for parked in &groups {
             are_merged = are_merged && current.state.is_merged(origin.0, parked.name.dot(origin.1))?;
         }
+        let is_held = self.holds_late_groups(origin.0, current)?;
         let courier = self.couriers.all.get_mut(&origin).expect("only couriers take steps");
         if are_merged || courier.rejections >= REJECTIONS_MAX {
             if !are_merged {
@@ -300,6 +313,10 @@ impl Sessions {
         let has_lost_cut = head.greeting.incarnation != current.topology.incarnation
             || courier.given_up.as_ref() == Some(&head.greeting);
         let is_late = head.is_late || has_lost_cut || courier.skipping == Some(first);
+        if is_held && (is_late || head.may_lack_causes()) {
+            courier.waiting_runs.clear();
+            return Ok(());
+        }
         let session = SessionId(SESSIONS.start + self.couriers.sessions_begun);
         courier.step = Step::AwaitWelcome(Trip { session, first, greeting: head.greeting.clone(), is_late });
         courier.session = Some(session);

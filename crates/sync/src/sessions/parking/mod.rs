@@ -9,8 +9,7 @@
 //!
 //! Whoever must have every receipt goes by the root's [`Notice`].
 //!
-//! Once the hosts [are being given up](seamline_cluster::Placement::is_ending), no more of their history can come. A device that
-//! has seen some which is missing then starts over, and so parks again what it had delivered to them.
+//! During the [roll call](super::lost_region) after a region is lost, a host parks too, for the devices that have started over.
 
 mod courier;
 mod rows;
@@ -21,11 +20,12 @@ use seamline_cluster::{Current, Notice, SessionId};
 use seamline_core::protocol::{Goodbye, Hello, OwnGroup, ToDevice};
 use seamline_core::rights::{SealedRight, ShownSeals};
 use seamline_core::{Edit, Format, Op, Position, Scope, ServerId, WriterId, fail_point};
+use seamline_log::Census;
 use seamline_store::disk::Result;
 
 pub(super) use self::courier::{Couriers, is_courier};
 use self::rows::{Greeting, Parked};
-use super::lost_history::{note, seen};
+pub(super) use self::rows::{has_parked, is_parked};
 use super::past::{self, Verdict};
 use super::{Phase, Session, Sessions, Trouble};
 use crate::cuts::marks_to_skip;
@@ -38,15 +38,15 @@ pub struct Peers<'a> {
     pub serves: &'a dyn Fn(ServerId, Scope) -> bool,
     /// Whether more than half of the members have a batch.
     pub is_widely_held: &'a dyn Fn(Position) -> bool,
+    /// What the members hold between them. None unless this server serves.
+    pub census: &'a dyn Fn() -> Option<Census>,
 }
 
 /// A far host's part.
 #[derive(Default)]
 pub(super) struct Parking {
-    /// The homes whose far host this is, and that no host serves.
+    /// The homes whose far host this is, and that no host serves. And those that it hosts, during a roll call.
     unserved: BTreeMap<Scope, Stage>,
-    /// Those of them whose hosts are being given up. Each of their sessions has greeted since.
-    ending: BTreeSet<Scope>,
     openings: u64,
 }
 
@@ -114,11 +114,6 @@ impl Sessions {
         let is_given_up = matches!(past::judge(session, &hello, current)?, Verdict::GivenUp(_));
         if !session.insists || is_given_up || hello.topology_version > current.topology.version {
             self.send_on(id, current);
-        } else if self.parking.ending.contains(&home) && has_seen_lost_cut(&hello, current) {
-            self.start_over(id, current);
-            if self.contains(id) {
-                self.dismiss(id, Goodbye::CatchingUp);
-            }
         } else if self.open_notice(home, current)? {
             self.begin_parking(id, hello, current)?;
         } else {
@@ -127,7 +122,7 @@ impl Sessions {
         Ok(())
     }
 
-    fn begin_parking(&mut self, id: SessionId, hello: Hello, current: &Current) -> Result<()> {
+    pub(super) fn begin_parking(&mut self, id: SessionId, hello: Hello, current: &Current) -> Result<()> {
         let session = self.sessions.get_mut(&id).expect("the session has just spoken");
         session.phase = Phase::Delivering;
         session.has_more_runs = false;
@@ -148,33 +143,12 @@ impl Sessions {
         Ok(())
     }
 
-    pub(super) fn on_all_parked(&mut self, id: SessionId, current: &Current) -> Result<()> {
-        let Session { identity, phase, .. } = &self.sessions[&id];
-        let counts = matches!(phase, Phase::Delivering) && self.parking.ending.contains(&identity.home);
-        let key = current.key_of_survivor(identity.home, identity.device).filter(|_| counts);
-        key.map_or(Ok(()), |key| self.uploads.clerk.submit_once(note(key, current), current))
-    }
-
-    /// A home that has other hosts too needs no far host. A device that one of those serves has seen nothing that is lost.
-    fn note_served_survivors(&mut self, current: &Current) -> Result<()> {
-        if current.ending_host(current.topology.root).is_none() {
-            return Ok(());
-        }
-        for Session { identity, .. } in self.sessions.values().filter(|it| matches!(it.phase, Phase::Open(_)))
-        {
-            if let Some(key) = current.key_of_survivor(identity.home, identity.device) {
-                self.uploads.clerk.submit_once(note(key, current), current)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Writes the notice for a home, unless that is done. Returns whether groups may be parked under it.
-    fn open_notice(&mut self, home: Scope, current: &Current) -> Result<bool> {
+    pub(super) fn open_notice(&mut self, home: Scope, current: &Current) -> Result<bool> {
         let Parking { unserved, openings, .. } = &mut self.parking;
         let Some(stage) = unserved.get_mut(&home) else { return Ok(false) };
         if *stage == Stage::Unasked {
-            tracing::warn!(%home, "no host serves this home, so its devices' groups are parked here");
+            tracing::warn!(%home, "no host serves this home, or its roll is being called, so some groups are parked here");
             *openings += 1;
             *stage = Stage::Written(*openings);
             let notice = notice(home, Some(*openings), current).write(current)?;
@@ -190,29 +164,33 @@ impl Sessions {
             return Ok(());
         }
         let (mut unserved, mut to_deliver) = (BTreeSet::new(), BTreeSet::new());
-        for home in state.scopes().filter(|&scope| scope != topology.root && peers.is_fit) {
+        for home in state.scopes().filter(|_| peers.is_fit) {
             let hosts = topology.succession(home, topology.voters(home));
             match hosts.into_iter().find(|&host| (peers.serves)(host, home)) {
                 Some(first) => to_deliver.extend((first == me).then_some(home)),
                 None => unserved.extend((topology.far_host(home) == Some(me)).then_some(home)),
             }
+            unserved.extend(
+                (topology.is_host(me, home) && self.lost_history.region.awaits(home)).then_some(home),
+            );
         }
         self.follow_unserved(&unserved, current);
-        self.note_served_survivors(current)?;
         self.tend_notices(peers, current)?;
+        if peers.is_fit {
+            self.call_the_regions_roll(&to_deliver, peers, current)?;
+        }
         self.tend_couriers(&to_deliver, current)
     }
 
     fn follow_unserved(&mut self, unserved: &BTreeSet<Scope>, current: &Current) {
-        let ending =
-            BTreeSet::from_iter(unserved.iter().copied().filter(|&it| current.ending_host(it).is_some()));
-        let mut changed = Vec::from_iter(ending.difference(&self.parking.ending).copied());
-        changed.extend(self.parking.unserved.keys().filter(|it| !unserved.contains(it)));
-        self.parking.unserved.retain(|home, _| unserved.contains(home));
-        self.parking.ending = ending;
-        for home in changed {
-            let of_home = self.sessions.iter().filter(|(_, session)| session.identity.home == home);
-            for id in Vec::from_iter(of_home.map(|(&id, _)| id)) {
+        let ended = Vec::from_iter(self.parking.unserved.keys().copied().filter(|it| !unserved.contains(it)));
+        for home in ended {
+            self.parking.unserved.remove(&home);
+            let is_host = current.topology.is_host(current.me, home);
+            let must_go = |&(&id, session): &(&SessionId, &Session)| {
+                session.identity.home == home && (!is_host || self.uploads.is_parking(id))
+            };
+            for id in Vec::from_iter(self.sessions.iter().filter(must_go).map(|(&id, _)| id)) {
                 self.send_on(id, current);
             }
         }
@@ -254,13 +232,6 @@ impl Sessions {
         }
         Ok(())
     }
-}
-
-fn has_seen_lost_cut(hello: &Hello, current: &Current) -> bool {
-    let is_lost = |cut: Position| {
-        !current.state.frontier().includes(cut) && current.cluster_map.placement.is_ending(cut.lane.server)
-    };
-    seen(hello).any(is_lost) && !fail_point!("lost-regions-receipts-are-not-asked-for")
 }
 
 fn notice(home: Scope, opening: Option<u64>, current: &Current) -> Notice {

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 
 use seamline_core::protocol::{Bookmark, OwnGroup};
 use seamline_core::{
-    DeviceId, Dot, Edit, Identity, Incarnation, Issuance, Op, RunId, Scope, SealedEdition, codec,
+    DeviceId, Dot, Edit, Identity, Incarnation, Issuance, Op, RunId, Scope, SealedEdition, codec, fail_point,
 };
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{PARKED_PREFIX, State};
@@ -51,20 +51,33 @@ pub(super) struct Page {
 
 impl Parked {
     /// The edits that park it; none if it is parked already, or merged.
+    ///
+    /// A late copy replaces one from before its device started over, which may not know that earlier runs are to come.
     pub fn wrap(&self, state: &State) -> Result<Vec<Edit>> {
         let Identity { device, home, .. } = self.greeting.identity;
-        if state.is_merged(home, self.name.dot(device))? || is_parked((home, device), self.name, state)? {
+        let key = group_key(device, self.name);
+        let row = state.row(home, &key)?;
+        let earlier =
+            row.value().map(|it| codec::decode::<Self>(it)).transpose().map_err(Volume::State.damaged())?;
+        let is_news =
+            |earlier: Self| self.is_late && !earlier.is_late && !fail_point!("late-run-overtakes-its-elder");
+        if state.is_merged(home, self.name.dot(device))? || !earlier.is_none_or(is_news) {
             return Ok(Vec::new());
         }
-        let write = |key, value: Vec<u8>| Edit {
+        let write = |key, replaces, value: Vec<u8>| Edit {
             scope: home,
             key,
-            op: Op::Write { replaces: Vec::new(), value: value.into() },
+            op: Op::Write { replaces, value: value.into() },
         };
         Ok(vec![
-            write(group_key(device, self.name), codec::encode(self)),
-            write(device_key(device), codec::encode(&device)),
+            write(key, row.dots(), codec::encode(self)),
+            write(device_key(device), Vec::new(), codec::encode(&device)),
         ])
+    }
+
+    /// Whether it names no cut that has its causes.
+    pub fn may_lack_causes(&self) -> bool {
+        self.is_late || self.greeting.shown.is_none()
     }
 
     /// The group that comes before it in its device's outbox, as far as the far host knew.
@@ -95,7 +108,15 @@ pub(super) fn removal_of_device((home, device): (Scope, DeviceId), state: &State
     Ok((!replaces.is_empty()).then_some(Edit { scope: home, key, op: Op::Remove { replaces } }))
 }
 
-pub(super) fn is_parked((home, device): (Scope, DeviceId), name: OwnGroup, state: &State) -> Result<bool> {
+pub(in crate::sessions) fn has_parked(origin: (Scope, DeviceId), state: &State) -> Result<bool> {
+    Ok(first(origin, None, state)?.is_some())
+}
+
+pub(in crate::sessions) fn is_parked(
+    (home, device): (Scope, DeviceId),
+    name: OwnGroup,
+    state: &State,
+) -> Result<bool> {
     Ok(!state.dots(home, &group_key(device, name), 1)?.is_empty())
 }
 

@@ -1,0 +1,194 @@
+//! A host's part in the roll call after a [region is given up](LostRegion): it asks its devices, and says when all have answered.
+//!
+//! A device answers once it has receipts for all that it had saved when it was asked. So the row of its reply follows those groups,
+//! merged or parked. Its word can only prolong its own region's roll call, which an operator's flag ends.
+
+use std::collections::BTreeSet;
+
+use seamline_cluster::{Absence, Current, Knowledge, LostRegion, Reply, RollStage, SessionId};
+use seamline_core::protocol::{Bar, ToDevice};
+use seamline_core::roll::{Delivery, Memory};
+use seamline_core::{Format, Scope, fail_point};
+use seamline_store::Frontier;
+use seamline_store::disk::Result;
+
+use super::parking::{Peers, has_parked, is_courier, is_parked};
+use super::{Phase, Session, Sessions};
+
+#[derive(Default)]
+pub(super) struct RegionRoll {
+    /// All that the members held at some time after the loss with this number. Any of it may be a cause of a parked group.
+    held: Option<(u64, Frontier)>,
+    /// The topology's version and the count of enrolments, when this server last wrote its [`Knowledge`].
+    known_at: Option<(u64, i64)>,
+}
+
+/// One session's part.
+#[derive(Default)]
+pub(super) struct Attendance {
+    /// The number of the last loss for which it was asked.
+    asked_for: u64,
+    /// Whether its device has started over, and so is parked here until the roll call is over.
+    pub is_held: bool,
+    /// Whether its device has dropped groups that the cut lacks.
+    pub has_gap: bool,
+}
+
+/// What a host does with a greeting.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reception {
+    Usual,
+    Parking,
+    NotYet,
+}
+
+impl Sessions {
+    pub(super) fn reception(&mut self, id: SessionId, current: &Current) -> Result<Reception> {
+        let Session { identity, entitlement, link, past, phase: Phase::Waiting(hello), .. } =
+            &self.sessions[&id]
+        else {
+            unreachable!("the session is waiting")
+        };
+        let has_started_over = past.requeued_from.is_some() || !hello.late_runs.is_empty();
+        let merges_nothing = matches!(entitlement.bar, Some(Bar::Revoked | Bar::Unproven));
+        if !has_started_over
+            || merges_nothing
+            || is_courier(id)
+            || fail_point!("late-till-skips-the-roll-call")
+        {
+            return Ok(Reception::Usual);
+        }
+        let (home, can_park) = (identity.home, link.agreed >= Format::V36 && entitlement.bar.is_none());
+        Ok(if current.may_lack_lost_region()? {
+            Reception::NotYet
+        } else if !self.lost_history.region.awaits(home) {
+            Reception::Usual
+        } else if can_park && self.open_notice(home, current)? {
+            Reception::Parking
+        } else {
+            Reception::NotYet
+        })
+    }
+
+    /// Whether a device's earlier copy may have groups that are received, and not merged. A gateway must not start without those.
+    pub(super) fn may_have_unmerged_past(&self, id: SessionId, current: &Current) -> Result<bool> {
+        let (identity, region) = (&self.sessions[&id].identity, &self.lost_history.region);
+        Ok(region.homes().contains(&identity.home)
+            && (region.awaits(identity.home) || has_parked((identity.home, identity.device), current.state)?))
+    }
+
+    pub(super) fn on_delivered(
+        &mut self,
+        id: SessionId,
+        delivery: Delivery,
+        current: &Current,
+    ) -> Result<()> {
+        let (Session { attendance, .. }, region) = (&self.sessions[&id], &self.lost_history.region);
+        if attendance.asked_for != region.number() || region.stage() != RollStage::Calling {
+            return Ok(());
+        }
+        let is_whole = match delivery.memory {
+            Memory::Whole => true,
+            Memory::Broken => false,
+            // A later cut of another server says nothing of what the region had.
+            Memory::Healed(it) => region.has_written(it.cut) && current.state.includes(it.cut),
+        };
+        let reply = if attendance.has_gap || self.uploads.is_doubted(id) {
+            Err(Absence::Gap)
+        } else if !is_whole && !fail_point!("put-back-till-answers-for-its-past") {
+            Err(Absence::PutBack)
+        } else if attendance.is_held && delivery.enrolments > region.knowledge(current)?.enrolments {
+            Err(Absence::Stranger)
+        } else {
+            Ok(delivery.last_offered.filter(|_| attendance.is_held))
+        };
+        self.note_reply(id, reply, current)
+    }
+
+    fn note_reply(&mut self, id: SessionId, reply: Reply, current: &Current) -> Result<()> {
+        let (device, region) = (self.sessions[&id].identity.device, &self.lost_history.region);
+        if region.reply(device, current)?.is_ok() {
+            return Ok(());
+        }
+        self.submit_once(region.note_of_reply(device, reply, current), current)
+    }
+
+    /// Call it at every tick, with the homes whose parked groups this server merges.
+    pub(super) fn call_the_regions_roll(
+        &mut self,
+        homes: &BTreeSet<Scope>,
+        peers: &Peers,
+        current: &Current,
+    ) -> Result<()> {
+        self.note_knowledge(current)?;
+        if self.lost_history.region.stage() == RollStage::Over {
+            return Ok(());
+        }
+        let region = self.lost_history.region.clone();
+        self.ask_devices(&region, current)?;
+        for &home in homes.iter().filter(|&&home| region.awaits(home)) {
+            let roll = region.roll(home, current)?;
+            let is_heard = region.has_heard(home)
+                || ((roll.iter().all(|(_, reply)| reply.is_ok()) || fail_point!("roll-call-awaits-nobody"))
+                    && self.has_all_that_is_left(region.number(), peers, current));
+            if !is_heard {
+                continue;
+            }
+            let mut is_merged = true;
+            for (identity, reply) in roll.iter().filter(|_| !fail_point!("pause-ends-before-the-merge")) {
+                if let Ok(Some(offered)) = *reply {
+                    is_merged = is_merged && !is_parked((home, identity.device), offered, current.state)?;
+                }
+            }
+            // Every site will wait for this home, so one death must not stop it.
+            let hosts = current.topology.voters(home);
+            if is_merged || 2 * hosts.iter().filter(|&&host| (peers.serves)(host, home)).count() > hosts.len()
+            {
+                self.submit_once(region.step_of_home(home, is_merged, current), current)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn ask_devices(&mut self, region: &LostRegion, current: &Current) -> Result<()> {
+        let is_due = |session: &Session| {
+            let is_in = matches!(session.phase, Phase::Open(_)) || session.attendance.is_held;
+            (is_in || session.link.agreed < Format::V36)
+                && session.attendance.asked_for < region.number()
+                && region.awaits(session.identity.home)
+        };
+        for id in Vec::from_iter(self.sessions.iter().filter(|(_, it)| is_due(it)).map(|(&id, _)| id)) {
+            let session = self.sessions.get_mut(&id).expect("it was just listed");
+            session.attendance.asked_for = region.number();
+            if session.link.agreed >= Format::V36 {
+                self.outbox.tell_device(id, ToDevice::RollCall);
+            } else {
+                self.note_reply(id, Err(Absence::OldLibrary), current)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the cut has all that any member held when the region was gone.
+    fn has_all_that_is_left(&mut self, loss: u64, peers: &Peers, current: &Current) -> bool {
+        let held = &mut self.region_roll.held;
+        if held.as_ref().is_none_or(|(number, _)| *number != loss) {
+            let census = (peers.census)().filter(|it| it.absent.is_empty() && it.is_complete);
+            *held = census.map(|census| (loss, census.held));
+        }
+        held.as_ref().is_some_and(|(_, held)| self.outbox.await_frontier(held, current.state))
+    }
+
+    fn note_knowledge(&mut self, current: &Current) -> Result<()> {
+        let at = (current.topology.version, current.enrolment_count()?);
+        if self.region_roll.known_at.replace(at) == Some(at) || !current.topology.outlives_any_region() {
+            return Ok(());
+        }
+        let knowledge = Knowledge::now(current)?;
+        if knowledge != Knowledge::load(current.me, current)? {
+            let edit = knowledge.write(current)?;
+            self.uploads.clerk.own.push_back((edit.scope, vec![edit]));
+        }
+        Ok(())
+    }
+}
