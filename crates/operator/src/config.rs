@@ -13,7 +13,7 @@ use seamline_core::{
 };
 use seamline_link::{AddressBook, Authority, Dialer, Power, Proxy, WebUrl};
 use seamline_output::Readers;
-use seamline_server::shell::{Logins, Secrets, reserve};
+use seamline_server::shell::{Logins, Mark, Secrets, reserve};
 use seamline_server::{FOUNDING_VERSION, Heritage, Placement, Ruling, Rulings, Tuning};
 use serde::{Deserialize, Serialize};
 
@@ -292,6 +292,12 @@ pub fn check_address(server: ServerId, address: &str) -> Result<()> {
 pub struct ClusterDirectory<'a>(pub &'a Path);
 
 impl ClusterDirectory<'_> {
+    /// The option that names it, to end a command line that somebody will paste into a shell.
+    pub(crate) fn option(&self) -> String {
+        let path = self.0.to_string_lossy();
+        format!("--cluster {}", shlex::try_quote(&path).unwrap_or_default())
+    }
+
     /// Of `cluster.toml`.
     pub fn config_path(&self) -> PathBuf {
         self.0.join("cluster.toml")
@@ -408,10 +414,11 @@ impl ClusterDirectory<'_> {
         Ok(seamline_output::sync_name(&self.authority_path())?)
     }
 
-    /// Gives each server of a new cluster a data directory that is good for one founding. One that is there already may be in use.
+    /// Gives each server of a new cluster a data directory that is good for one founding. It leaves any that has data.
     pub(crate) fn mark_for_founding(&self) -> Result<()> {
         let (authority, topology) = (self.authority()?, self.topology()?);
-        for &server in topology.servers.keys().filter(|&&server| !self.data_path(server).exists()) {
+        let is_unused = |path: &Path| !path.exists() || Mark::of(path) == Some(Mark::Bare);
+        for &server in topology.servers.keys().filter(|&&server| is_unused(&self.data_path(server))) {
             let (path, owner) =
                 (self.data_path(server), authority.server_identity(server, topology.incarnation));
             reserve(&path, &owner.to_string())
@@ -585,6 +592,7 @@ impl ClusterDirectory<'_> {
             (old.codes_path(), self.codes_path()),
             (old.names_path(), self.names_path()),
             (old.ids_path(), self.ids_path()),
+            (old.sightings_path(), self.sightings_path()),
             (old.changes_path(), self.changes_path()),
         ] {
             read_list(&from)?.map_or(Ok(()), |list| write(&to, &list, Readers::Anybody))?;

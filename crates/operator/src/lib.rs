@@ -24,6 +24,7 @@ mod operator;
 mod progress;
 pub mod release_frozen;
 pub mod restore;
+mod sightings;
 mod signer;
 mod tags;
 mod terminal;

@@ -115,6 +115,10 @@ async fn release(
         );
     }
     say!(reporter, "Released {total} units.");
+    warn!(
+        reporter,
+        "After a restore, last: take a backup, and make new operators' certificates and unused tokens, since the old ones have ended."
+    );
     Ok(())
 }
 

@@ -23,14 +23,16 @@ use crate::config::{ClusterDirectory, Config, EditionEntry};
 use crate::init::ONE_DISK_WARNING;
 use crate::lists::ERASURES;
 use crate::progress::Bar;
+use crate::sightings::{self, Sighting};
 
 const EMPTYING_ROUNDS_MAX: usize = 100;
 const EMPTYING_PAUSE: Duration = Duration::from_millis(20);
 const UNREADABLE_ORDERS: &str =
     "the old cluster.toml may have the only record of revocations and roles since the backup: mend it";
-const RECOVERY: &str = "LET EVERY DEVICE SYNC. Each brings back the edits that it still keeps. Until all have, the cluster shows nobody's
-edits and grants no stock. `seamline cluster recovery` lists what is missing. If that will not come back, give it up
-with `seamline cluster recovery --accept-losing-edits`.";
+const OWN_DEVICES: &str = "Let every device sync. Each brings back the edits that it still keeps. Until all have, the cluster shows nobody's
+   edits and grants no stock. To see which are missing:";
+const OTHER_DEVICES: &str = "No old device can connect, so enrol each afresh. Gates of this release still admit the tickets of the backup's
+   devices. The cluster shows nothing until you give up the edits that those made after the backup:";
 
 /// What to do.
 pub struct Options {
@@ -83,8 +85,9 @@ fn make(
     let mut loaded = Scratch::load(&files, authority.fingerprint_key(), scratch.path(), &show)
         .context("cannot restore")?;
     let backup = &mut loaded.backup;
+    let has_new_root = backup.label().cluster != authority.cluster_name();
     ensure!(
-        backup.label().cluster == authority.cluster_name() || accept_another_cluster,
+        !has_new_root || accept_another_cluster,
         "{} is the backup of another cluster than that in {}: check both. If its own authority.pem is lost or has leaked, add \
         --accept-another-cluster, and enrol every device afresh. The tickets of the backup's devices will still admit",
         files[0].display(),
@@ -113,11 +116,10 @@ fn make(
         reserve(&data_of(server), &authority.server_identity(server, incarnation).to_string())?;
     }
     new.set_heritage(&backup.label().heritage(inherited))?;
+    let sightings = sightings::of_backup(backup)?;
     let items = loaded.restore(&topology, data_of, &show)?;
     drop(bar);
-    new.inherit_tags(&old)?;
-    ERASURES.add(&new, &ERASURES.read(&old)?)?;
-    ARCHIVES.add(&new, &ARCHIVES.read(&old)?)?;
+    inherit_lists(&new, &old, sightings)?;
     // A key that is in a safe must not be copied out of it.
     let kept =
         old.authority_path().is_symlink().then(|| fs::canonicalize(old.authority_path())).transpose()?;
@@ -130,12 +132,12 @@ fn make(
     for flaw in flaws {
         say!(reporter, "{flaw}");
     }
-    report_next_steps(items, reporter);
     if !has_secrets {
         say!(reporter, "\nThe old directory had no console.password or monitor.token, so both are new.");
     }
     undecided.retain(|&it| placement.rulings.on(it) == Some(Ruling::Revoked));
     report_rulings_to_repeat(&doubted, &undecided, reporter);
+    report_next_steps(&new, items, has_new_root, reporter);
     Ok(())
 }
 
@@ -160,6 +162,13 @@ fn repeat_orders(
     }
     add_unlisted_roles(config, &backup.label().topology);
     Ok((doubted, repeat_rulings(config, backup)?))
+}
+
+fn inherit_lists(new: &ClusterDirectory, old: &ClusterDirectory, of_backup: Vec<Sighting>) -> Result<()> {
+    new.inherit_tags(old)?;
+    new.note_sightings(of_backup.into_iter())?;
+    ERASURES.add(new, &ERASURES.read(old)?)?;
+    ARCHIVES.add(new, &ARCHIVES.read(old)?)
 }
 
 fn create_empty(path: &Path) -> Result<()> {
@@ -246,21 +255,29 @@ ACCEPT again whatever you had accepted of those, and then discard it again."
     }
 }
 
-fn report_next_steps(items: u64, reporter: &dyn Reporter) {
+fn report_next_steps(new: &ClusterDirectory, items: u64, has_new_root: bool, reporter: &dyn Reporter) {
+    let (into, option) = (new.0.display(), new.option());
+    let (devices, flag) =
+        if has_new_root { (OTHER_DEVICES, " --accept-losing-edits") } else { (OWN_DEVICES, "") };
     say!(
         reporter,
         "
-Stop any of the old servers that still run. Give each server cluster.toml and its own server-N.pem, MOVE its
-data-N there in place of the old data, and start it as always:
-
-  seamline server --config cluster.toml --identity server-N.pem --data data-N
-
-{RECOVERY}
-
+The unsold stock of all {items} items is frozen, since it may have been sold after the backup.
 Erasures up to the last `cluster`, `backup` or `erase` command were repeated. A later one comes back only with the device
 that made it, or with the till that made the sale.
-The unsold stock of all {items} items is frozen, since it may have been sold after the backup.
-Let the devices sync, take stock, and then put back on sale what is really left, with `seamline release-frozen`."
+
+Next:
+1. Stop any of the old servers that still run.
+2. Put these files of {into} on each server N, in place of its old ones. With the shipped unit:
+
+     cluster.toml   as /etc/seamline/cluster.toml
+     server-N.pem   as /etc/seamline/server.pem
+     data-N         as /var/lib/seamline. MOVE it: it founds the cluster, once, so keep no copy.
+
+3. Start them all as always, with `systemctl start seamline` or `seamline server`.
+4. {devices}
+
+     seamline cluster recovery{flag} {option}"
     );
 }
 

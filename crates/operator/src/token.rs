@@ -12,6 +12,7 @@ use seamline_link::{Power, Token};
 
 pub(crate) use self::names::append_lines;
 use crate::config::ClusterDirectory;
+use crate::sightings::Sighting;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -51,5 +52,6 @@ pub fn run(
     let tokens = names.iter().cloned().zip(devices).map(sign).collect::<Result<Vec<_>, _>>()?;
     cluster.note_names(home, &names)?;
     cluster.note_ids(tokens.iter().map(|token| token.identity()))?;
+    cluster.note_sightings(tokens.iter().map(|token| Sighting::of(token.identity(), None)))?;
     Ok(tokens)
 }

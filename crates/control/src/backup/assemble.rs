@@ -1,8 +1,8 @@
 //! From the pieces of one or more backups to one state, which has every scope at one cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{FingerprintKey, Group, Scope};
+use seamline_core::{DeviceId, FingerprintKey, Group, Scope};
 use seamline_store::disk::{self, Store};
 use seamline_store::{Entries, Frontier, Readiness, State};
 
@@ -21,6 +21,7 @@ pub(super) struct Assembly<'a, Open> {
     plan: Plan,
     /// The groups that bring each scope's rows to the cut of their own backup. They are a moment's worth.
     tails: Vec<(Scope, Vec<Group>)>,
+    contacts: BTreeMap<DeviceId, u64>,
 }
 
 impl Backup {
@@ -43,7 +44,7 @@ impl Backup {
 
 impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Pieces>> Assembly<'a, Open> {
     pub fn new(labels: &'a [Label], open: Open) -> Result<Self> {
-        Ok(Self { labels, open, plan: Plan::new(labels)?, tails: Vec::new() })
+        Ok(Self { labels, open, plan: Plan::new(labels)?, tails: Vec::new(), contacts: BTreeMap::new() })
     }
 
     pub fn scopes(&self) -> impl Iterator<Item = Scope> {
@@ -62,6 +63,12 @@ impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Piece
                 match content {
                     Content::Rows(scope, entries) if is_wanted(scope)? => store(scope, entries)?,
                     Content::Groups(scope, groups) if is_wanted(scope)? => self.tails.push((scope, groups)),
+                    Content::Contacts(contacts) => {
+                        for (device, unix_s) in contacts {
+                            let latest = self.contacts.entry(device).or_default();
+                            *latest = unix_s.max(*latest);
+                        }
+                    }
                     _ => {}
                 }
                 Ok(())
@@ -72,7 +79,7 @@ impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Piece
 
     /// Brings a state that has all the rows to the one cut.
     pub fn merge_groups(self, mut state: State, key: FingerprintKey) -> Result<Backup> {
-        let Self { labels, open, plan: Plan { latest, routes }, tails } = self;
+        let Self { labels, open, plan: Plan { latest, routes }, tails, contacts } = self;
         let mut label = labels[latest].clone();
         labels.iter().for_each(|other| label.topology.distrust_mut().take_in(&other.topology.distrust));
         state.set_fingerprint_key(key);
@@ -100,7 +107,9 @@ impl<'a, Pieces: Iterator<Item = Result<Piece>>, Open: Fn(usize) -> Result<Piece
             })?;
         }
         let frontier = labels.iter().flat_map(|it| it.extent.frontier.positions().chain([it.cut])).collect();
-        Ok(Backup::new(label, state, frontier, silenced(labels)))
+        let mut backup = Backup::new(label, state, frontier, silenced(labels));
+        backup.contacts = contacts;
+        Ok(backup)
     }
 }
 

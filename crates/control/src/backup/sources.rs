@@ -66,7 +66,7 @@ pub fn verify_backup(name: &Path, show: &dyn Fn(u64, u64)) -> Result<Label> {
             Content::Rows(scope, entries) => {
                 digests.entry(scope).or_default().add_entries(scope, &entries)?
             }
-            Content::Groups(..) | Content::Log(_) => {}
+            Content::Groups(..) | Content::Log(_) | Content::Contacts(_) => {}
             Content::End => break,
         }
     }

@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use seamline_core::ServerId;
+use seamline_core::{Format, ServerId};
 use seamline_link::{Power, Proxy};
 use seamline_server::shell::{
-    BackedUp, Concession, OperatorAnswer, OperatorCall, take_backup, verify_backup, whole_region,
+    BackedUp, Concession, OperatorAnswer, OperatorCall, Packed, Sink, take_backup, verify_backup,
+    whole_region,
 };
-use seamline_server::{BackupError, Label, Order, Overview, list};
+use seamline_server::{BackupError, Label, Order, Overview, Piece, list};
 use tokio::time::sleep;
 
 pub use self::outlet::Destination;
@@ -21,6 +22,7 @@ use crate::archive::list::note_earlier;
 use crate::config::{ClusterDirectory, Config, is_read_only};
 use crate::operator::Operator;
 use crate::progress::Bar;
+use crate::sightings;
 use crate::terminal::printable;
 
 /// A server that has only just started is silent in the others' reports for a moment.
@@ -107,6 +109,7 @@ async fn take(
         _ => Concession::OneRegion,
     };
     let mut operator = Operator::open_to_read(&directory, proxy, true, reporter).await?;
+    let contacts = Piece::of_contacts(sightings::contacts(&operator).await);
     let started = Instant::now();
     let bar = Bar::new(reporter);
     let show = |done, all| bar.show("backing up", done, all);
@@ -114,7 +117,11 @@ async fn take(
     let is_past_retrying = Cell::new(false);
     let begin = async |format, label: &Label| {
         is_past_retrying.set(!matches!(destination, Destination::File(_)));
-        destination.open(format, label, &heritage).await
+        let mut outlet = destination.open(format, label, &heritage).await?;
+        if format >= Format::V36 {
+            outlet.append(&Packed::of(&contacts)?).await?;
+        }
+        Ok(outlet)
     };
     let backed_up = loop {
         let overview = match side_of {

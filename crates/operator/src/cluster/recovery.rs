@@ -4,6 +4,7 @@ mod admissions;
 mod lost_history;
 mod lost_region;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,13 +22,16 @@ use self::lost_history::LostHistory;
 pub use self::lost_region::give_up_region;
 use crate::cluster::change::{Json, LoseEdits, SellTwice};
 use crate::operator::{Operator, POLL_INTERVAL};
+use crate::sightings::{self, Sighting};
 use crate::terminal::printable;
 
 /// How long the command waits for the other servers to hear of the end. They do so without it too.
 const SPREADING_TIME: Duration = Duration::from_secs(5);
 const OPEN: &str = "The cluster is recovering from a restore. It shows no edit and grants no stock until nothing is missing.
-Let every device sync. If the rest will not come back, add --accept-losing-edits. A refund may then show without
-its sale, and a seat may have two tickets.";
+Let every device sync, and run this again. If the rest will not come back, add --accept-losing-edits. A refund may then show
+without its sale, and a seat may have two tickets.";
+const RELEASE: &str = "Next, unless that is done: take stock, and put what is really left back on sale. This counts what is frozen, and with
+--accept-selling-twice releases it:";
 const ACCEPTED: &str = "The recovery has ended, and whatever is missing was given up. A device that returns still delivers its edits.
 Revoke those that will not, and unused tokens, by their ids, or the next restore will wait for them again.";
 
@@ -65,10 +69,18 @@ pub async fn run(
         timeout(SPREADING_TIME, join_all(present.map(|server| until_heard(operator, server)))).await.ok();
         (stage, missing) = read(operator).await?;
     }
+    let has_devices = missing.iter().any(|it| it.device.is_some());
+    let sightings = if has_devices { sightings::all(operator).await? } else { BTreeMap::new() };
+    let sighting = |missing: &Missing| sightings.get(&missing.device?);
     if json {
-        let entry = |Missing { incarnation, device, subject, reason }: &Missing| {
+        let entry = |missing @ Missing { incarnation, device, subject, reason }: &Missing| {
+            let sighting = sighting(missing);
             let (device, name) = (device.map(|it| it.to_string()), <&str>::from(reason));
-            json!({ "subject": subject, "device": device, "reason": name, "detail": reason.to_string(), "incarnation": incarnation })
+            json!({
+                "subject": subject, "device": device, "reason": name, "detail": reason.to_string(), "incarnation": incarnation,
+                "site": sighting.map(|it| it.site), "role": sighting.map(|it| it.role),
+                "last_contact_unix_s": sighting.and_then(|it| it.last_contact_unix_s),
+            })
         };
         let (missing, unheard) = (
             Vec::from_iter(missing.iter().map(entry)),
@@ -82,11 +94,23 @@ pub async fn run(
         return Ok(());
     }
     history.report(operator);
-    for Missing { incarnation, device, subject, reason } in &missing {
+    // By site, so that each site's staff get one run of lines.
+    missing.sort_by_key(|it| sighting(it).map(|it| it.site));
+    report(operator, stage, missing.iter().map(|it| (it, sighting(it))));
+    Ok(())
+}
+
+fn report<'a>(
+    operator: &Operator<'_>,
+    stage: Option<RecoveryStage>,
+    missing: impl Iterator<Item = (&'a Missing, Option<&'a Sighting>)>,
+) {
+    for (Missing { incarnation, device, subject, reason }, sighting) in missing {
+        let sighting = sighting.map(|it| format!(", {}", it.in_words())).unwrap_or_default();
         let device = device.map(|device| format!(" ({device})")).unwrap_or_default();
         let is_earlier = *incarnation != operator.overview().placement.topology.incarnation;
         let when = if is_earlier { ", given up after an earlier restore" } else { "" };
-        say!(operator, "{}", printable(&format!("{subject}{device}{when}: {reason}")));
+        say!(operator, "{}", printable(&format!("{subject}{device}{sighting}{when}: {reason}")));
     }
     say!(
         operator,
@@ -98,7 +122,9 @@ pub async fn run(
             Some(RecoveryStage::Accepted) => ACCEPTED,
         }
     );
-    Ok(())
+    if matches!(stage, Some(RecoveryStage::Whole | RecoveryStage::Accepted)) {
+        say!(operator, "\n{RELEASE}\n\n  seamline release-frozen {}", operator.directory().option());
+    }
 }
 
 async fn read(operator: &mut Operator<'_>) -> Result<(Option<RecoveryStage>, Vec<Missing>)> {
