@@ -1,13 +1,15 @@
 """One command line for a server's whole life, and commands that are stopped as a supervisor stops them."""
 
+import re
 import shutil
+import textwrap
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, NEW, Cluster, eventually, expect, run, until
+from cases.rig import BEER, CLONE, NEW, Cluster, eventually, expect, run, spawn, until
 
 
 def readiness(cluster: Cluster, number: int) -> str:
@@ -47,6 +49,28 @@ def test_a_cluster_is_founded_restarted_and_restored_with_one_command_line() -> 
     expect(eventually(lambda: len(cluster.leaders()) == 2, 90), "a restored cluster elects no leader")
     until(lambda: cluster.recovery()["stage"] == "whole", 0.5)
     expect(cluster.confirmed() == {sale}, "the sale is lost")
+
+
+def test_the_compose_files_command_lines_found_a_cluster_once() -> None:
+    """Folders stand in for its volumes."""
+    cluster, compose = Cluster(), (CLONE / "deploy/compose.yml").read_text()
+    cluster.kill()
+    [script] = re.findall(r"- \|\n(.*?done\n)", compose, re.S)
+    script = textwrap.dedent(script).replace("$$", "$").replace(" /", " ./").replace("seamline init", f"{NEW} init")
+    for number in cluster.servers:
+        Path(f"mnt/{number}/lost+found").mkdir(parents=True)
+    run("sh", "-ec", script).must()
+    servers = [
+        spawn(NEW, *words.split(), cwd=f"mnt/{number}")
+        for number, words in enumerate(re.findall(r"command: (server .*) --admin", compose), 1)
+    ]
+    expect(eventually(lambda: run(NEW, "cluster", "show").said.count("led by") == 2, 90, 0.5), "no leader is elected")
+    for server in servers:
+        server.terminate()
+        expect(server.wait(60) == 0, "the signal killed a server")
+    shutil.rmtree("mnt/1/data")
+    run("sh", "-ec", script).must()
+    expect(not Path("mnt/1/data").exists(), "an emptied volume is marked again")
 
 
 def test_emptied_disks_found_nothing_and_say_so() -> None:
