@@ -59,6 +59,10 @@ pub struct Status {
     /// What it and its devices run.
     #[serde(default, with = "json_only")]
     pub formats: Formats,
+    /// When the cluster's latest whole backup began, in seconds since 1970, or zero if it has had none. Only the admin port says,
+    /// from format 36 on, and while the server serves.
+    #[serde(default, with = "json_only")]
+    pub backed_up_unix_s: Option<u64>,
 }
 
 impl Status {
@@ -86,6 +90,7 @@ impl Status {
             wrong_clocks: Vec::new(),
             counters: Counters::default(),
             formats: Formats { current: format, latest: Format::LATEST, outdated_sessions: 0 },
+            backed_up_unix_s: None,
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::shell::Meters;
 static PROCESS_NUMBER: LazyLock<u32> = LazyLock::new(rand::random);
 
 pub(super) fn render(
-    Report { serving, status, disk, traffic, longest_turn_cpu_us, backed_up_unix_s }: &Report,
+    Report { serving, status, disk, traffic, longest_turn_cpu_us }: &Report,
     meters: &Meters,
     alarms: Option<AlarmCounts>,
 ) -> Result<String> {
@@ -49,7 +49,7 @@ pub(super) fn render(
     let set_aside = status.scopes.iter().filter(|it| it.set_aside_bytes.is_some()).count();
     metrics.gauge("scopes_set_aside", "Scopes whose old rows wait for a copy", set_aside as f64)?;
     metrics.gauge("placement_version", "The placement that it knows", status.placement as f64)?;
-    if let Some(unix_s) = *backed_up_unix_s {
+    if let Some(unix_s) = status.backed_up_unix_s {
         metrics.gauge(
             "last_backup_timestamp_seconds",
             "When the latest whole backup began",

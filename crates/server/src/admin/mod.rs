@@ -77,9 +77,6 @@ pub struct Report {
     pub traffic: Traffic,
     /// The most processor time that one turn has taken in the last second or two. Every device waits for a turn.
     pub longest_turn_cpu_us: u64,
-    /// When the cluster's latest whole backup began, in seconds since 1970, or zero if it has had none. None below format 36,
-    /// and unless the server serves.
-    pub backed_up_unix_s: Option<u64>,
 }
 
 type Failure = (StatusCode, String);

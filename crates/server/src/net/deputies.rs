@@ -96,10 +96,10 @@ fn is_about_health(call: &OperatorCall) -> bool {
 }
 
 fn permit(power: Power, call: &OperatorCall) -> Result<(), Denial> {
-    use DeviceCall::{Roster, Undelivered, Unheard, Unsold};
+    use DeviceCall::{Holders, Roster, Undelivered, Unheard, Unsold};
     let needed = match call {
         _ if call.only_looks() || is_about_health(call) => Power::Look,
-        OperatorCall::Devices(_, Roster | Unsold(..) | Unheard | Undelivered) => Power::Look,
+        OperatorCall::Devices(_, Roster | Holders(..) | Unsold(..) | Unheard | Undelivered) => Power::Look,
         OperatorCall::Backup(_) => Power::Backup,
         // Devices bring these back after a restore, on the strength of the root's seal.
         OperatorCall::Order(

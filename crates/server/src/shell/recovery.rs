@@ -211,7 +211,6 @@ impl Recovery {
                     disk,
                     traffic: Traffic::default(),
                     longest_turn_cpu_us: 0,
-                    backed_up_unix_s: None,
                 };
                 reply.send((report, None)).ok();
             }
