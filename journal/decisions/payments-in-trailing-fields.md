@@ -45,6 +45,12 @@ We first had `takings` fail whenever payments with no currency were beside named
 
 A total in the ledger now keeps the breakdown. Totals are numbered as format 35 numbers them, and get further keys only for a second currency, a correction or over 16 rates. So either release can finish the other's archive of a day that has none of those.
 
+On any other day, a trial showed two faults. Format 35's `archive` added euros to pounds in the takings, for good. And when this release finished an archive which that one had begun, the first lots counted twice. So a run that goes on from an earlier one now ends by writing every total again, at a rank above all lots. That mends both, but does not prevent the first. Servers could refuse the earlier command after `finalize`, but it has no message that says why, and it would also fail on days that it adds up rightly.
+
+## A restored till's void
+
+It paid back the tip that it remembered: 50.00 that had been corrected to 0.50, with no alarm. A cashier may not read the ledger, where the correction is, so such a till now refuses to void an earlier sale with a tip. A stale tender changes no total, and is allowed.
+
 ## Costs
 
 These are from a busy machine, with three servers on it and a build at `opt-level` 1, so they show only proportions. A full sale has two discounts, tax, two tenders, a tip and a currency. Each time is a median of 40 to 100 sales, one after another.

@@ -2,11 +2,13 @@
 
 import csv
 import json
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, V35, Cluster, Device, expect, result, seat, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, V35, Cluster, Device, expect, result, run, seat, sync, until
 from cases.rig.processes import Json
 
 CATALOG = """scope,item,stock,seats,price,tax_rate,currency
@@ -67,6 +69,13 @@ def test_an_offline_cashier_corrects_a_wrong_tender_and_the_seat_stays_sold() ->
     expect(cluster.alarms() == [], "a correction raises an alarm")
 
 
+def test_an_offline_till_does_not_resell_a_seat_that_it_has_voided() -> None:
+    till = till_of(shop(), "cashier")
+    till.hold("arena", seats=["A1"])
+    till.offline().ask("void", sale=till.sell(1, seat("A1"), tender="cash")["sale"])
+    assert till.offer(2, seat("A1"), tender="card", wait_ms=0)["outcome"] == "refused"
+
+
 def test_a_correction_and_a_refund_at_two_offline_tills_both_count_once() -> None:
     cluster = shop()
     till, desk = till_of(cluster, "cashier"), till_of(cluster, "supervisor")
@@ -84,6 +93,20 @@ def test_a_correction_and_a_refund_at_two_offline_tills_both_count_once() -> Non
     assert till.ask("correct", sale=sale, tip=0)["tenders"][-1] == {"tender": "card", "amount": 1040, "tip": 0}
     plain = till_of(cluster, "till")
     assert code(plain.attempt("correct", sale=plain.sell(1, {"item": "beer"})["sale"], tender="card")) == "rejected"
+
+
+def test_a_restored_till_pays_back_no_tip_that_it_may_have_corrected() -> None:
+    cluster = shop()
+    till = till_of(cluster, "cashier")
+    sale = till.sell(1, {"item": "beer"}, tender="card", tip=5000)["sale"]
+    shutil.copytree(till.sync().close().folder, "copy")
+    till.open().ask("correct", sale=sale, tip=50)
+    shutil.rmtree(till.sync().close().folder)
+    shutil.copytree("copy", till.folder)
+    assert code(till.open().sync().attempt("void", sale=sale)) == "conflict"
+    assert till.ask("void", sale=till.sell(2, {"item": "beer"}, tender="card", tip=7)["sale"])["tip"] == 7
+    till.sync()
+    assert drawers(cluster.device("inspector").ask("takings", day="fri", site="north")) == {"card": (510, 50)}
 
 
 def test_a_till_of_the_last_release_pays_back_what_each_place_cost() -> None:
@@ -125,6 +148,49 @@ def test_a_till_of_the_last_release_pays_back_a_discounts_odd_pennies() -> None:
     paid = old.ask("refund", sale=sold["sale"])["total"]
     assert sold["total"] - 3 < paid <= sold["total"]
     expect(paid == sold["total"], f"an order that took {sold['total']} pays back {paid}")
+
+
+def day_of_payments(cluster: Cluster) -> Callable[[], Json]:
+    """Sells a day that format 35 cannot add up. Returns a way to ask for its takings."""
+    desk = till_of(cluster, "supervisor")
+    desk.sell(1, {"item": "beer", "count": 4}, tenders=SPLIT, tip=60)
+    desk.sell(2, {"item": "beer"}, tender="cash")
+    desk.sell(3, BEER | {"item": "cider"}, currency="EUR", tender="cash")
+    return lambda: desk.sync().ask("takings", day="fri", site="north", by_currency=True)
+
+
+@mark.bug("old-archive")
+def test_an_archive_by_the_last_release_changes_no_takings() -> None:
+    cluster = shop()
+    takings = day_of_payments(cluster)
+    before = takings()
+    run(NEW if CONTROL else V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder).must()
+    expect(takings() == before, "the takings have lost their tenders, tips, tax and currencies")
+
+
+def test_repeating_an_archive_of_the_last_release_mends_the_takings() -> None:
+    cluster = shop()
+    takings = day_of_payments(cluster)
+    before = takings()
+    run(V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder).must()
+    for _ in range(2):
+        cluster.must("archive", "fri.archive", *FRIDAY)
+        assert takings() == before
+
+
+def test_finishing_an_archive_that_the_last_release_began_counts_no_payment_twice() -> None:
+    cluster = shop(is_proxied=True)
+    takings = day_of_payments(cluster)
+    desk = till_of(cluster, "supervisor", "bar")
+    desk.sell(10, BEER | {"item": "cider"}, currency="EUR")
+    desk.sell_beers(range(1000, 5000), tip=1)
+    desk.sync()
+    before = takings()
+    cluster.binary = V35
+    cluster.interrupt_archive("fri.archive", desk, "north/fri/main/10", "north/fri/main/4999")
+    cluster.binary = NEW
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    assert takings() == before
 
 
 def test_payments_are_refused_until_the_cluster_is_finalized() -> None:

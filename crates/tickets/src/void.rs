@@ -17,7 +17,7 @@ use crate::books::{Book, Intent};
 use crate::later_rows::LaterRows;
 use crate::open::{held_rows, hinted_endings, once_saved};
 use crate::order_of_calls::{asking, note_sale};
-use crate::payments::{Bill, Paying, Told};
+use crate::payments::{Bill, Paying, PaymentError, Told};
 use crate::till::memo_name;
 use crate::turns::Turn;
 use crate::{
@@ -116,7 +116,7 @@ impl Counterfoil {
 
 impl Till {
     /// Refunds the whole of this till's last sale, and its tip, to the cashier and tenders that took it. It needs no network,
-    /// unless the till was restored or salvaged after that sale.
+    /// unless the till was restored or salvaged after that sale. Such a till voids none with a tip, which it may have corrected.
     ///
     /// The sale must be named, so that a second tap voids no other. The role needs `refund`, or `$void/` under `sell`.
     pub async fn void(&self, sale: &SaleName) -> Result<Receipt, Error> {
@@ -132,7 +132,8 @@ impl Till {
         Turn::follow(&self.device, sale).await;
         let last = once_saved(&self.device, self.device.peek(|view| voidable(view, sale))).await?;
         let open = self.open_to_void(&last).await?;
-        let author = self.device.identity();
+        let (author, has_every_correction) =
+            (self.device.identity(), self.has_sold_since_restore(&last.sale)?);
         let commit = self.device.transact(|transaction| {
             // It was the last sale when the void was asked for, whatever has been sold since.
             let last = unchanged(transaction, last, sale)?;
@@ -145,6 +146,10 @@ impl Till {
                 return Err(Error::ChangedSinceSale(order.sale));
             }
             let (_, Told { drawer, breakdown, .. }) = Told::of_sale(transaction, &order.sale)?;
+            // Only the ledger, which a cashier may not read, shows a correction that has lowered the tip.
+            if !has_every_correction && breakdown.tip().0 != 0 {
+                return Err(PaymentError::NotOwnPayment(order.sale).into());
+            }
             let tenders = Vec::from_iter(breakdown.tenders.iter().map(Tendered::again));
             let refund = Exchange {
                 order: &order,

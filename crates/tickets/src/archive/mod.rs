@@ -77,6 +77,15 @@ impl Archive {
     fn sample(&self) -> Sample {
         Sample::day(self.site, self.day.clone())
     }
+
+    /// What its rows sort by, once so many lots are out.
+    fn rank(&self, lots: u64) -> Vec<u8> {
+        [self.earlier.len() as u64, lots].map(u64::to_be_bytes).concat()
+    }
+
+    fn total_key(&self, name: &str) -> String {
+        format!("{}{SUMMARY}{}.{name}", self.sample().ledger().prefix, self.id)
+    }
 }
 
 impl Remover {
@@ -100,12 +109,11 @@ impl Remover {
 
     /// Makes the group of the lot that was last added, but for the archive's stage.
     pub fn write(&self, transaction: &mut Transaction<'_>, lot: &[Entry]) -> Result<(), Error> {
-        let Archive { site, id, earlier, .. } = &self.archive;
-        let (orders, ledger) = (self.archive.sample().orders().prefix, self.archive.sample().ledger().prefix);
-        let rank = [earlier.len() as u64, self.lots].map(u64::to_be_bytes).concat();
+        let Archive { site, id, .. } = &self.archive;
+        let (orders, rank) = (self.archive.sample().orders().prefix, self.archive.rank(self.lots));
         transaction.put_away(lot)?;
         for (name, row) in self.totals.changed_rows(&rank) {
-            transaction.put_unrecorded(*site, &format!("{ledger}{SUMMARY}{id}.{name}"), row)?;
+            transaction.put_unrecorded(*site, &self.archive.total_key(name), row)?;
         }
         let spends = lot::spends_in(lot);
         if !spends.is_empty() {
@@ -118,6 +126,16 @@ impl Remover {
         lot::markers_of(lot)
             .into_iter()
             .try_for_each(|(scope, key)| transaction.put_unrecorded(scope, &key, rank.clone()))
+    }
+
+    /// Once every lot is out, the keys and rows of totals that outrank every lot's. They mend those of a release of format 35,
+    /// which has no tenders, tips, tax or currencies in them.
+    pub fn final_totals(&self) -> Vec<(String, Vec<u8>)> {
+        let rank = self.archive.rank(self.lots + 1);
+        self.totals
+            .rows_beyond_format_35(&rank)
+            .map(|(name, row)| (self.archive.total_key(name), row))
+            .collect()
     }
 }
 

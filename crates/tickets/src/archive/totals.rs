@@ -55,6 +55,21 @@ struct Total {
     breakdown: Breakdown,
 }
 
+impl Total {
+    fn row(&self, rank: &[u8]) -> (&str, Vec<u8>) {
+        let Self { name, payer, amount, payments, last_clock_ms, breakdown } = self;
+        let payment = PaymentRow {
+            byline: Byline::unchecked(rank.to_vec(), payer.till.clone()),
+            amount: *amount,
+            clock_ms: *last_clock_ms,
+            drawer: payer.drawer.clone(),
+            breakdown: breakdown.clone(),
+            ..PaymentRow::default()
+        };
+        (name, payment.encode(None, Count { payments: *payments, are_sales: payer.is_sale }))
+    }
+}
+
 impl Totals {
     /// Takes a lot's rows of the ledger.
     pub fn add_lot<'a>(&mut self, ledger: impl Iterator<Item = &'a Entry>) {
@@ -81,18 +96,13 @@ impl Totals {
 
     /// The end of the key and the row of each total that the last lot has changed. A row sorts by `rank`.
     pub fn changed_rows(&self, rank: &[u8]) -> impl Iterator<Item = (&str, Vec<u8>)> {
-        self.changed.iter().map(|&place| {
-            let Total { name, payer, amount, payments, last_clock_ms, breakdown } = &self.all[place];
-            let payment = PaymentRow {
-                byline: Byline::unchecked(rank.to_vec(), payer.till.clone()),
-                amount: *amount,
-                clock_ms: *last_clock_ms,
-                drawer: payer.drawer.clone(),
-                breakdown: breakdown.clone(),
-                ..PaymentRow::default()
-            };
-            (name.as_str(), payment.encode(None, Count { payments: *payments, are_sales: payer.is_sale }))
-        })
+        self.changed.iter().map(|&place| self.all[place].row(rank))
+    }
+
+    /// The same of every total, unless format 35 would have written just those.
+    pub fn rows_beyond_format_35(&self, rank: &[u8]) -> impl Iterator<Item = (&str, Vec<u8>)> {
+        let is_beyond = self.all.iter().any(|total| total.breakdown.stored() != Breakdown::default());
+        self.all.iter().filter(move |_| is_beyond).map(|total| total.row(rank))
     }
 
     /// Adds a payment's breakdown to the total that it belongs in, and returns that total's place.

@@ -74,7 +74,7 @@ pub enum PaymentError {
     )]
     SeveralCurrencies(String),
     #[error(
-        "this till has no record of the payment for {0}. Only the till that took it can correct it, until it is restored or forgets that day"
+        "this till has no record of the payment for {0}. Only the till that took it can correct it or pay back its tip, until it is restored or forgets that day"
     )]
     NotOwnPayment(SaleName),
     #[error("sale {0} has been voided, so it has no payment to correct")]
