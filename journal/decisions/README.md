@@ -6,6 +6,7 @@
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [A busy till](a-busy-till.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
+- [A full server, and why it stayed full](a-full-server.md)
 - [A head start for a first sync](a-head-start-for-a-first-sync.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
 - [A rush through a gateway](a-rush-through-a-gateway.md)
