@@ -150,6 +150,13 @@ def test_a_till_of_the_last_release_pays_back_a_discounts_odd_pennies() -> None:
     expect(paid == sold["total"], f"an order that took {sold['total']} pays back {paid}")
 
 
+@mark.bug("old-till-currencies")
+def test_a_till_of_the_last_release_adds_no_pounds_to_euros() -> None:
+    till = till_of(shop(), "cashier", home="south", binary=NEW if CONTROL else V35)
+    sold = till.offer(1, {"item": "beer"}, {"scope": "tour", "item": "shirt"})
+    expect("error" in sold, f"6.00 EUR and 25.00 GBP come to {sold.get('total')}")
+
+
 def day_of_payments(cluster: Cluster) -> Callable[[], Json]:
     """Sells a day that format 35 cannot add up. Returns a way to ask for its takings."""
     desk = till_of(cluster, "supervisor")
