@@ -15,3 +15,5 @@
 | **in the data directory** | has no mark. A restore already left the file `reserved` there, so `init` now does too, and the first start removes it. |
 
 A copy of the mark founds again, exactly as a second `--found` did. No server can tell, so the commands and the runbook say to move it.
+
+**Tried while a till sold,** on three servers with a backup of 64 MB. An uploader that stalled for 45 s still got an intact backup. When a server was killed midway, the command failed and the uploader stored nothing. The next backup restored all 2,520 sales that had had receipts before it began. In single runs on a busy machine, a piped backup took 1.7 to 2.6 CPU-seconds and a file 1.8 to 3.4, `--verify` 0.3, and a restore 1.6 from either.

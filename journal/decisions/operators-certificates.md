@@ -21,3 +21,5 @@
 | on the roll of shut-out servers' devices, which gates already get | Any server, and any `run` certificate, can add to the roll. Either could then forge tickets for good. This was the design until it was written down. |
 | in servers' certificates | Every later identity needs it, from a file that follows the cluster. |
 | **as the seal of the root scope, signed by the new root** | Chosen. It travels in the topology, whose encoding is frozen, and outlasts later restores. It costs 10 bytes a device. |
+
+**Cost.** With 41 homes, 8 roles and 250 blanks for each home, `operator issue --power run` took 4.2 CPU-seconds, and `operator.pem` has 8.7 MB. Reading that adds about 0.07 CPU-seconds to a command: `cluster show` took 0.11 against 0.04 with the root key. The lesser certificates have no blanks. These are single runs on a busy machine.

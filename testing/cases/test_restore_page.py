@@ -46,6 +46,7 @@ def test_six_servers_are_restored_from_an_encrypted_piped_backup() -> None:
     cluster.kill()
     shutil.copytree(cluster.folder, "DIR")
     said = shell(on_the_page("seamline restore"))
+    expect(Path("NEW/cluster.toml").stat().st_mode & 0o004, "a server's own user cannot read its configuration")
     cluster.folder = Path("NEW").resolve()
     for number in cluster.servers:
         Path(f"machine-{number}").mkdir()

@@ -125,6 +125,18 @@ def test_a_revoked_certificate_ends_with_its_unused_tokens_and_names_its_devices
     expect(office.syncs(), "a device that it had enrolled is cut off")
 
 
+def test_a_certificate_is_renewed_in_its_folder_and_follows_no_link_there() -> None:
+    cluster = Cluster()
+    folder = issue(cluster, "backup")
+    cluster.restore(cluster.backup())
+    expect(*command(issue(cluster, "backup"), "backup", "after"))
+    Path("precious").write_text("kept")
+    Path(folder, "cluster.toml").unlink()
+    Path(folder, "cluster.toml").symlink_to(Path("precious").resolve())
+    worked, said = cluster.command("operator", "issue", "again", "--power", "backup", "--into", folder)
+    expect(not worked and "is a link" in said and Path("precious").read_text() == "kept", said)
+
+
 def test_a_certificate_and_its_tokens_expire() -> None:
     cluster, past = Cluster(), shifted_clock("-3d")
     cluster.command("operator", "issue", "old", "--power", "run", "--days", 2, "--into", "old", under=past).must()

@@ -353,7 +353,7 @@ impl ClusterDirectory<'_> {
         self.0.join("changes")
     }
 
-    fn heritage_path(&self) -> PathBuf {
+    pub(crate) fn heritage_path(&self) -> PathBuf {
         self.0.join("restored-from")
     }
 

@@ -1,10 +1,11 @@
 //! `seamline operator`: operators' certificates, and the keys of spare servers, so that the root's key can stay in a safe.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use seamline_core::{DeviceId, Format, Identity, Incarnation, ServerId};
 use seamline_link::{Power, Proxy, Terms, unix_seconds};
 use seamline_output::Readers;
@@ -110,6 +111,7 @@ fn issue(Issue { name, power, days, devices, into }: Issue, operator: &Operator<
     let path = folder.deputy_path();
     seamline_output::write(&path, &deputy.to_pem(), Readers::Owner)
         .with_context(|| format!("cannot write {}", path.display()))?;
+    hand_over(&folder)?;
     say!(
         operator,
         "Wrote {}: certificate {} for {}, with the power `{power}` until {}.\n\
@@ -149,11 +151,29 @@ fn prepare(folder: &ClusterDirectory, directory: &ClusterDirectory, incarnation:
     } else {
         ensure!(!folder.config_path().exists(), "{name} has a cluster.toml already: name a new folder");
     }
+    // The folder may be a lesser user's, who must not choose what is written over.
+    if let Some(link) = files_of(folder).iter().find(|path| path.is_symlink()) {
+        bail!("{} is a link: remove it, or name a new folder", link.display());
+    }
     let is_current = |config: Config| config.incarnation.unwrap_or_default() == incarnation;
     if !Config::read(&folder.config_path()).is_ok_and(is_current) {
         let config = fs::read_to_string(directory.config_path())?;
         seamline_output::write(&folder.config_path(), &config, Readers::Anybody)?;
         folder.set_heritage(&directory.heritage()?)?;
+    }
+    Ok(())
+}
+
+fn files_of(folder: &ClusterDirectory) -> [PathBuf; 3] {
+    [folder.deputy_path(), folder.config_path(), folder.heritage_path()]
+}
+
+/// Gives the files to the folder's owner. If root renewed the timer's certificate, the timer's user could not read it otherwise.
+fn hand_over(folder: &ClusterDirectory) -> Result<()> {
+    let owner = fs::metadata(folder.0)?;
+    let is_root = rustix::process::geteuid().is_root();
+    for path in files_of(folder).iter().filter(|path| is_root && path.exists()) {
+        lchown(path, Some(owner.uid()), Some(owner.gid()))?;
     }
     Ok(())
 }

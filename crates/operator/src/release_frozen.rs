@@ -117,7 +117,7 @@ async fn release(
     say!(reporter, "Released {total} units.");
     warn!(
         reporter,
-        "After a restore, last: take a backup, and make new operators' certificates and unused tokens, since the old ones have ended."
+        "After a restore, last: take a backup, and make new operators' certificates, spares' keys and unused tokens, since the old ones have ended."
     );
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Distrust, Incarnation, Permissions, Topology};
 use seamline_link::Authority;
+use seamline_output::Readers;
 use seamline_server::shell::{Scratch, Secrets, reserve};
 use seamline_server::{Backup, Heritage, Ruling, Stage, has_quarantine};
 use tempfile::TempDir;
@@ -124,6 +126,8 @@ fn make(
     let kept =
         old.authority_path().is_symlink().then(|| fs::canonicalize(old.authority_path())).transpose()?;
     new.found(&config, (&authority, kept.as_deref()), &secrets)?;
+    // The command keeps its files from other users, and a server's own user must read this one.
+    fs::set_permissions(new.config_path(), PermissionsExt::from_mode(Readers::Anybody as u32))?;
     let into = into.display();
     say!(
         reporter,
