@@ -1,5 +1,7 @@
 """An item has one keeper and one first deal, whoever creates it."""
 
+from itertools import count
+
 from pytest import mark
 
 from cases.rig import CONTROL, Cluster, Device, expect, line, result, seat, sync, until
@@ -41,3 +43,31 @@ def test_no_unit_is_dealt_to_two_sites_after_both_sides_of_a_forced_root_have_cr
     tills = create_on_both_sides_of_a_force({"item": "shirt", "count": 1000}, shirts)
     answers = [result(till.offer(number, shirts)) for number in range(8) for till in tills]
     expect(answers.count("confirmed") <= 9, f"{100 + 100 * answers.count('confirmed')} of 1,000 shirts are sold")
+
+
+def sell_all_shirts(till: Device, prefix: str) -> int:
+    """Sells fifty at a time until that is refused, and returns how many shirts it sold."""
+    shirts = line("shirt", scope="tour") | {"count": 50}
+    return 50 * next(number for number in count() if result(till.offer(f"{prefix}{number}", shirts, wait_ms=5000)) != "confirmed")
+
+
+@mark.bug("new-scope-new-deal", race=True)
+def test_an_oversold_item_raises_an_alarm_if_one_side_of_a_forced_root_has_added_a_site() -> None:
+    cluster = Cluster(is_proxied=True, depot=[4, 5, 6], south=[7, 8, 9], spares=[10, 11])
+    near, far = cluster.device("operator", "near"), cluster.device("operator", "far", "south")
+    proxy = cluster.network.proxy("force")
+    if not CONTROL:
+        cluster.split([1, 2, 4, 5, 6, "near"], [3, 7, 8, 9, 10, 11, "far", "force"])
+        until(lambda: cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice", *proxy).worked, 1)
+    until(lambda: cluster.command("cluster", "add-scope", "east", "--hosts", "9,10,11", *proxy).worked, 1)
+    cluster.hosts["east"] = [9, 10, 11]
+    for device in (near, far):
+        device.ask("create_items", scope="tour", items=[{"item": "shirt", "count": 1000}], timeout_ms=120_000)
+    sold = sell_all_shirts(near, "apart")
+    cluster.heal()
+    sync(near, far)
+    tills = near, far, cluster.device("operator", "new", "east")
+    sold += sum(sell_all_shirts(till, "met") for till in tills)
+    sync(*tills)
+    is_told = any(alarm["kind"] == "double_spend" for alarm in cluster.alarms())
+    expect(sold <= 1000 or is_told, f"{sold} of 1,000 shirts are sold, and no alarm names them")
