@@ -7,4 +7,4 @@
 **Fix.** An answer is applied only to the step that asked for it. An open order is read again whenever the day's orders change, and titles and prices come only from the catalog.
 A gate's role reads no catalog, so a gate shows the name that is in the code.
 
-**Tests.** [late-answers.test.ts](../../examples/festival/test/late-answers.test.ts).
+**Tests.** [stale-screens.test.ts](../../examples/festival/test/stale-screens.test.ts).

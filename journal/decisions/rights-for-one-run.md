@@ -29,3 +29,19 @@ The fourth is the default in a browser, and the fifth is for storage that may va
 A native till stocks up by itself, to five or ten minutes of its sales, and takes up its forecasts at each start. In a browser every reload would strand that again. So a run holds only what its app asks for in that run, and hands back everything as it closes.
 
 Stranded units count against the role's limits, which bounds them, but would in the end stop the till. Revoking, releasing and reinstating would end the live run's rights too. So `release --earlier-runs` frees only holders with no session, and only once the connected one has delivered the outbox.
+
+## What reloads strand
+
+The festival's till held one unit and was reloaded or closed, on a busy machine. The table counts how often the unit was still held after the next run had synced.
+
+| as the page leaves | Chromium: reload, offline reload, closed tab | Firefox 153: reload | Firefox's tab |
+| --- | --- | --- | --- |
+| the worker is told to close | 0, 3 and 1 of 10 | 5 of 8 | **crashes within 32 reloads**, often at the first |
+| the same, and the page spins for 150 ms | **0, 0 and 0 of 10** | 1 of 8 | no crash in 68 |
+| the worker goes offline first | | 8 of 8 | no crash in 216 |
+| it closes at `beforeunload` | | 0 of 16 | no crash in 16 |
+| the worker keeps still | | all | no crash in 160 |
+
+The crash is a null pointer in Firefox's worker thread. It took both an open WebSocket and a file operation under way as the worker was ended: neither did it alone. Promise integration, the first suspect, played no part.
+
+Chromium has the second row. In Firefox that only makes the crash rarer, since a receipt can still arrive at the wrong moment, so it has the last. `beforeunload` also fires for a download, and may be cancelled, so a library cannot end a run there. The example uses it to warn.

@@ -5,20 +5,18 @@ export const DAY = "sunday";
 export const STAGE = { item: "main-stage", label: "Main Stage", price: 4500, admits: true };
 export const ROWS = [11, 12, 13, 14, 15, 16].map((row) => [..."ABCDEFGHJK"].map((letter) => `${row}${letter}`));
 
-/** `per_hour` is low, so that a till with no Wi-Fi soon runs out of what it holds. */
 export const GOODS = [
-  { item: "field-pass", label: "Field pass", price: 2500, admits: true, stock: 2000, per_hour: 6 },
-  { item: "hoodie", label: "Hoodie", price: 3800, admits: false, stock: 400, per_hour: 2 },
-  { item: "poster", label: "Poster", price: 800, admits: false, stock: 600, per_hour: 3 },
+  { item: "field-pass", label: "Field pass", price: 2500, admits: true, stock: 2000 },
+  { item: "hoodie", label: "Hoodie", price: 3800, admits: false, stock: 400 },
+  { item: "poster", label: "Poster", price: 800, admits: false, stock: 600 },
 ];
 
-/** Each till holds a block of seats on its own side, so that it can sell those with no network. */
-export const TILLS = [
-  { id: "west-till", title: "West box office", cashier: "Amara", block: ROWS.slice(2, 5).map((row) => row.slice(0, 5)) },
-  { id: "east-till", title: "East box office", cashier: "Bram", block: ROWS.slice(2, 5).map((row) => row.slice(5)) },
-];
+/** A place to work. A browser keeps one device for each that it has enrolled for. */
+export type Post = { id: string; title: string } & ({ role: "supervisor"; cashier: string } | { role: "gate" });
 
-export const GATES = [
-  { id: "gate-a", title: "Gate A" },
-  { id: "gate-b", title: "Gate B" },
+export const POSTS: Post[] = [
+  { id: "west-till", title: "West box office", role: "supervisor", cashier: "Amara" },
+  { id: "east-till", title: "East box office", role: "supervisor", cashier: "Bram" },
+  { id: "gate-a", title: "Gate A", role: "gate" },
+  { id: "gate-b", title: "Gate B", role: "gate" },
 ];

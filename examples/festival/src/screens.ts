@@ -1,18 +1,16 @@
-/** All that passes between the handhelds and their screens. */
+/** All that passes between a handheld's device and its screen. */
 
-import type { BadCode, Code, Order, Pass, Receipt, Refused, Reservation, Scanned, Takings } from "seamline";
+import type { BadCode, Code, Pass, Receipt, Scanned, Takings } from "seamline/browser";
 
 export interface HandheldScreen {
-  id: string;
   title: string;
-  /** Where the switch is. The device is not told, and finds out as it would in a field. */
   isWifiOn: boolean;
   /** What the device has found. */
   isOnline: boolean;
-  /** How many other handhelds it is talking to directly. */
-  neighbours: number;
   /** How many of its groups no server has yet. */
   unsent: number;
+  /** If not, the browser may delete the device. It then holds nothing, and only what a server has is final. */
+  isPersistent: boolean;
   /** Why it cannot be used, or what last went wrong in the background. */
   trouble: { isBarred: boolean; message: string } | null;
 }
@@ -20,14 +18,22 @@ export interface HandheldScreen {
 /** `held` can be sold with no network, `free` only with one, and `out` not at all for now. */
 export type Availability = "held" | "free" | "out";
 
+/** By item, as the device last heard it. */
+export type Catalog = Record<string, { title: string; price: number; closed: boolean; unlimited: boolean }>;
+
 export interface TillScreen extends HandheldScreen {
-  cashier: string;
-  /** By item, as the device last heard it. */
-  catalog: Record<string, { title: string; price: number; closed: boolean; unlimited: boolean }>;
+  catalog: Catalog;
   seats: Record<string, Availability | "sold">;
   goods: Record<string, { held: number; availability: Availability }>;
+  /** How many units it holds in all. */
+  held: number;
   /** Grows whenever one of the day's orders changes. */
   orderChanges: number;
+}
+
+export interface Drawers {
+  /** The device's name. */
+  till: string;
   own: Takings;
   /** Null while the till is offline. */
   site: Takings | null;
@@ -39,29 +45,22 @@ export interface GateScreen extends HandheldScreen {
   flagged: { id: string; kind: "twice" | "void"; what: string }[];
 }
 
-/** A printed ticket. It is in a customer's hand, so it gets to a gate with no network. */
-export interface Paper {
-  sale: string;
-  code: string;
-  item: string;
-  seat: string | null;
-}
-
-export interface Screens {
-  tills: TillScreen[];
-  gates: GateScreen[];
-  papers: Paper[];
-  isUplinkOn: boolean;
-}
-
-export interface Basket {
-  /** Drawn by the screen, so that a tap that is sent twice sells once. */
-  id: string;
+export interface Choices {
   seats: string[];
   goods: Record<string, number>;
   /** The customer's, if they gave it. */
   name: string;
-  tender: "cash" | "card";
+}
+
+export type Tender = "cash" | "card";
+
+/** A split payment is so much `cash`, and the rest by card. A tip is on the card, if there is one. */
+export type Payment = { tip: number } & ({ by: Tender } | { by: "split"; cash: number });
+
+export interface Basket extends Choices {
+  /** Drawn by the screen, so that a sale that is asked for twice is made once. */
+  id: string;
+  payment: Payment;
 }
 
 /** One person's ticket. */
@@ -78,40 +77,34 @@ export interface Printed {
   codes: Code[];
 }
 
-export interface Repayment {
-  id: string;
+/** A void, or a refund of one place or else of all that is valid. */
+export interface Reversal {
+  kind: "refund" | "void";
   sale: string;
-  tender: string;
+  place?: number;
+  /** What is being given up, and what it cost. */
+  what: string;
+  total: number;
+  /** Null until the cashier has chosen. A void goes back as it was paid. */
+  tender: Tender | null;
 }
 
 export interface Refunded {
-  total: number;
-  /** Whether the sale had been refunded already, and perhaps not by this request. */
-  isEarlier: boolean;
+  /** What to pay back. There is none if that had been refunded already, and perhaps not by this request. */
+  tenders: { tender: string; amount: number }[] | null;
   /** Its seats are free again only once a server has heard. */
   isOffline: boolean;
 }
 
-export type Sold = Omit<Receipt, "group">;
+/** A row in a list of orders. */
+export interface Listed {
+  sale: string;
+  name: string | undefined;
+  time_ms: number | null;
+  /** What is still valid. */
+  lines: { item: string; count: number; seats: string[] }[];
+}
+
+export type Sold = Pick<Receipt, "outcome" | "sale" | "total" | "lines" | "codes" | "codes_error">;
 
 export type Judged = (Scanned & Pass) | BadCode;
-
-/** What a screen can ask of its handheld. */
-export interface Actions {
-  wifi(request: { isOn: boolean }): void;
-  /** Asked of `site`, and not of a handheld. */
-  uplink(request: { isOn: boolean }): void;
-  sell(basket: Basket): Sold | Refused;
-  reserve(basket: Basket): Reservation | Refused;
-  confirm(request: { sale: string }): Sold;
-  cancel(request: { sale: string }): void;
-  /** How many of a sale's tickets have been let in, of all or of one place. Null if the till cannot find out. */
-  used(request: { sale: string; place?: number }): number | null;
-  refund(request: Repayment): Refunded;
-  void(request: Repayment): Refunded;
-  find(request: { text: string }): { orders: Order[]; more: boolean };
-  order(request: { sale: string }): Order;
-  reprint(request: TicketName): Printed;
-  transfer(request: Handover): Printed;
-  scan(request: { id: string; code: string }): Judged;
-}

@@ -1,4 +1,4 @@
-/** A browser, and the app on a cluster of its own, for the tests of the file that imports this. */
+/** A cluster, the office and a browser, for the tests of the file that imports this. `BROWSERS` names the browser. */
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
@@ -10,40 +10,36 @@ import { createInterface } from "node:readline";
 import { after, afterEach } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { type Locator, type Page, chromium } from "playwright-core";
-
-/** Only a failing test waits this long. */
-const PATIENCE_MS = 120_000;
+import { Device } from "seamline";
+import { KIND, type Launched, launch } from "./browsers.js";
+import { Phone } from "./phone.js";
+import { Wifi } from "./wifi.js";
 
 const seamline = process.env.SEAMLINE!;
-const app = fileURLToPath(new URL("../src/server/main.js", import.meta.url));
+const app = fileURLToPath(new URL("../src/office/main.js", import.meta.url));
 export const directory = mkdtempSync(join(tmpdir(), "festival-"));
 const cluster = join(directory, "cluster");
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM!,
-  args: ["--disable-gpu", "--disable-quic"],
-  // People's browsers have that cache.
-  ignoreDefaultArgs: ["--disable-back-forward-cache"],
-});
-const scriptErrors: Error[] = [];
-const stops: (() => Promise<unknown>)[] = [];
-let address = "";
+const stops: (() => unknown)[] = [];
+const testStops: (() => unknown)[] = [];
+let office: URL;
+let shared: Promise<Launched> | undefined;
 
-afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+afterEach(async () => {
+  for (const stop of testStops.splice(0).reverse()) await stop();
+  assert.deepEqual(Phone.scriptErrors.splice(0), []);
+});
 
 after(async () => {
-  await browser.close();
+  await (await shared)?.kill();
   for (const stop of stops.reverse()) await stop();
   rmSync(directory, { recursive: true, maxRetries: 10 });
-  assert.deepEqual(scriptErrors, []);
 });
 
 /** Resolves, with all that the program has said, once a line matches. */
-async function start(ready: RegExp, program: string, ...flags: string[]) {
+async function start(ready: RegExp, program: string, ...flags: string[]): Promise<string> {
   const child = spawn(program, flags, { stdio: ["pipe", "pipe", "inherit"] });
   const ended = once(child, "exit");
-  const stop = () => (child.kill(), ended);
-  stops.push(stop);
+  stops.push(() => (child.kill(), ended));
   let said = "";
   for await (const line of createInterface(child.stdout)) {
     said += `${line}\n`;
@@ -51,21 +47,35 @@ async function start(ready: RegExp, program: string, ...flags: string[]) {
   }
   assert.match(said, ready, `${program} ended as it started`);
   child.stdout.resume();
-  address = /two gates at (\S+)/.exec(said)?.[1] ?? address;
-  return { said, stop, process: child.pid! };
+  return said;
 }
 
-export const startDemo = () => start(/two gates at/, seamline, "demo", "--fast", "--keep", "--app", app);
-export const startApp = () => start(/two gates at/, process.execPath, app, "--seamline", seamline, "--cluster", cluster, "--supervised");
+async function startOffice(program: string, ...flags: string[]): Promise<URL> {
+  return (office = new URL(/two gates at (\S+)/.exec(await start(/two gates at/, program, ...flags))![1]!));
+}
 
-/** Returns the ids of the servers' processes. */
-export async function startCluster(): Promise<number[]> {
-  const { said } = await start(/Ctrl-C/, seamline, "up", "--dir", cluster, "--supervised");
-  return [...said.matchAll(/\(process (\d+)\)/g)].map(([, id]) => Number(id));
+/** Returns the office's address. */
+export function startDemo(): Promise<URL> {
+  return startOffice(seamline, "demo", "--fast", "--keep", "--app", app);
+}
+
+/** Returns the id of each server's process, by its port for browsers. */
+export async function startFestival(): Promise<Map<number, number>> {
+  const said = await start(/Ctrl-C/, seamline, "up", "--dir", cluster, "--supervised");
+  await startOffice(process.execPath, app, "--seamline", seamline, "--cluster", cluster, "--supervised");
+  return new Map([...said.matchAll(/browsers at ws:\S+:(\d+).*\(process (\d+)\)/g)].map(([, port, id]) => [Number(port), Number(id)]));
 }
 
 export async function command(...words: string[]): Promise<string> {
   return (await promisify(execFile)(seamline, [...words, "--cluster", cluster])).stdout;
+}
+
+/** A device in this process, until the test ends. */
+export async function openNative(role: string): Promise<Device> {
+  const token = await command("token", "--home", "north", "--name", `native-${role}`, "--role", role);
+  const device = await Device.open(mkdtempSync(join(directory, "native-")), { token });
+  testStops.push(() => device.close());
+  return device;
 }
 
 export async function whileHung(processes: number[], work: () => Promise<void>): Promise<void> {
@@ -74,98 +84,36 @@ export async function whileHung(processes: number[], work: () => Promise<void>):
   await work().finally(() => processes.forEach((id) => process.kill(id, "SIGCONT")));
 }
 
-export async function open(query: string, width: number, height: number): Promise<Page> {
-  const page = await (await browser.newContext({ viewport: { width, height }, deviceScaleFactor: 1.5 })).newPage();
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => scriptErrors.push(error));
-  await page.goto(address + query);
-  return page;
+/** A browser of its own, until the test ends. */
+export async function launchOn(profile: string, options?: Parameters<typeof launch>[2]): Promise<Launched> {
+  const browser = await launch(KIND, join(directory, profile), options);
+  testStops.push(() => browser.kill());
+  return browser;
 }
 
-/** One handheld, at a phone's size. */
-export async function openOnly(id: string): Promise<[Page, Locator]> {
-  const page = await open(`?only=${id}`, 360, 740);
-  await sees(page.getByRole("region"), "Online");
-  return [page, page.getByRole("region")];
+/** Opens a tab until the test ends, by default in a browser that the tests share. */
+export async function visit(address: string, browser?: Launched, wifi?: Wifi): Promise<Phone> {
+  const launched = browser ?? (await (shared ??= launch(KIND, join(directory, "shared"))));
+  const page = await (KIND === "firefox" ? launched.browser.newPage() : launched.visit(address));
+  if (!browser) testStops.push(() => page.isClosed() || page.close());
+  const phone = await Phone.on(page, wifi);
+  if (KIND === "firefox") await phone.navigate(`location.replace(${JSON.stringify(address)})`);
+  return phone;
 }
 
-export async function photograph(page: Page, name: string): Promise<void> {
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, animations: "disabled" });
+/** A link to a post, which leads to the office and the servers by a Wi-Fi of its own. That also makes it an origin of its own. */
+export async function invite(post: string): Promise<{ link: string; wifi: Wifi }> {
+  const wifi = await Wifi.start(Number(office.port));
+  testStops.push(() => wifi.stop());
+  const response = await fetch(new URL(`/tokens/${post}`, office), { method: "POST", headers: { authorization: `Bearer ${office.hash.slice(1)}` } });
+  const [secret, , shown] = (await response.text()).split(".");
+  return { link: `${wifi.origin}/?post=${post}#${secret}.${Buffer.from(wifi.webUrl).toString("base64url")}.${shown}`, wifi };
 }
 
-export const button = (handheld: Locator, name: string) => handheld.getByRole("button", { name });
-export const tab = (till: Locator, name: string) => till.getByRole("tab", { name }).click();
-export const printedTicket = (till: Locator) => till.getByRole("img", { name: "QR code" }).screenshot();
-
-export async function sees(handheld: Locator, text: string | RegExp): Promise<void> {
-  await handheld.filter({ hasText: text }).waitFor().catch(async () => assert.fail(`never ${text}:\n${await handheld.page().innerText("body")}`));
-}
-
-/** Chooses a thing once the till holds it, so that its sale waits for no server. */
-export async function choose(till: Locator, what: string): Promise<void> {
-  const page = till.page();
-  await button(till, what).and(page.locator(".held").or(page.locator("button", { hasText: /\.\d\d[1-9]\d* held here/ }))).click();
-}
-
-/** For what a slow server can make a handheld give up on. A cashier would try again too. */
-export async function until(what: string, succeeds: () => Promise<boolean>): Promise<void> {
-  const deadline = Date.now() + PATIENCE_MS;
-  while (!(await succeeds())) assert(Date.now() < deadline, `never ${what}`);
-}
-
-/** Pays for a basket that the till need not hold, and returns the answer. */
-export async function pay(till: Locator, tender: "Cash" | "Card"): Promise<string> {
-  let answer = "";
-  await until("an answer", async () => {
-    await button(till, tender).click();
-    answer = await till.getByText(/No sale|Confirmed|Charge/).innerText();
-    return !/No answer in time|no network/.test(answer);
-  });
-  return answer;
-}
-
-/** In pounds, from the till's own disk. It waits, since the screens and the answers come separately. */
-export async function hasTaken(till: Locator, pounds: number): Promise<void> {
-  await tab(till, "Takings");
-  await sees(till.getByRole("table", { name: "This till" }).locator("caption b"), new RegExp(`^£${pounds}\\.00$`));
-  await tab(till, "Sell");
-}
-
-/** On a page that has just been opened. */
-export async function takings(till: Locator): Promise<number> {
-  await tab(till, "Takings");
-  const total = await till.getByRole("table", { name: "This till" }).locator("caption b").innerText();
-  await tab(till, "Sell");
-  return Number(total.replace(/[£,]/g, ""));
-}
-
-/** The next request of this kind is carried out, and its answer is lost, or else never comes. `done` resolves then. */
-export async function loseAnswer(page: Page, action: string, how: "reset" | "silence"): Promise<{ done: Promise<void> }> {
-  let resolve = () => {};
-  const done = new Promise<void>((it) => (resolve = it));
-  let isFirst = true;
-  await page.route(`**/${action}`, async (route) => {
-    if (!isFirst) return route.fallback();
-    isFirst = false;
-    await route.fetch({ timeout: PATIENCE_MS });
-    if (how === "reset") await route.abort();
-    resolve();
-  });
-  return { done };
-}
-
-/** The banner has what the device itself has found, not where the switch is. */
-export async function switchWifi(handheld: Locator, isOn: boolean): Promise<void> {
-  await handheld.getByRole("switch").click();
-  await sees(handheld, isOn ? "Online · all sent" : "Offline");
-}
-
-/** The ticket reaches the gate only as a picture, as it would on paper. */
-export async function show(gate: Locator, picture: Buffer): Promise<void> {
-  await gate.getByLabel("Camera").setInputFiles({ name: "ticket.png", mimeType: "image/png", buffer: picture });
-}
-
-export async function verdictOn(gate: Locator, picture: Buffer): Promise<string> {
-  await show(gate, picture);
-  return gate.getByRole("status").locator("strong", { hasNotText: "Reading" }).innerText();
+/** A new handheld, once it is ready for work. */
+export async function enrol(post: string, browser?: Launched): Promise<Phone> {
+  const { link, wifi } = await invite(post);
+  const phone = await visit(link, browser, wifi);
+  await phone.sees(post.endsWith("till") ? /Online · all sent[^]*Main Stage/i : "Online · all sent");
+  return phone;
 }

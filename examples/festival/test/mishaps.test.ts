@@ -1,215 +1,186 @@
-/** What goes wrong at a real till: double taps, reloads, lost answers, refunds of used tickets, hangs and revocation. */
+/** What goes wrong at a real till: double taps, lost answers, used tickets, hangs and revocation. */
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { before, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
-import type { Locator } from "playwright-core";
-import { Device, Gate, Till } from "seamline";
+import { Gate } from "seamline";
 import { DAY } from "../src/programme.js";
-import {
-  button, choose, command, directory, hasTaken, loseAnswer, open, openOnly, pay, photograph, printedTicket, sees, show, startApp, startCluster, tab, takings, until, whileHung,
-} from "./festival.js";
+import { command, enrol, openNative, startFestival, whileHung } from "./festival.js";
+import { type Phone, until } from "./phone.js";
 
 let servers: number[];
-let app: Awaited<ReturnType<typeof startApp>>;
 
 before(async () => {
-  servers = await startCluster();
-  app = await startApp();
+  servers = [...(await startFestival()).values()];
 });
 
-/** Taps twice at once, and again as soon as `next` appears. It is done in the page, so no slowness can space the taps out. */
-async function doubleTap(target: Locator, next: string): Promise<void> {
-  await target.and(target.page().locator(":enabled")).evaluate((element, next) => {
-    const { x, y, width, height } = element.getBoundingClientRect();
-    const tap = () => (document.elementFromPoint(x + width / 2, y + height / 2) as HTMLElement).click();
-    const observer = new MutationObserver(() => {
-      if (!document.body.textContent.includes(next)) return;
-      observer.disconnect();
-      tap();
-    });
-    observer.observe(document.body, { childList: true, characterData: true, subtree: true });
-    tap();
-    tap();
-  }, next);
+/** A till's screen shows no scan, so the cashier asks until it warns. */
+async function untilWarned(till: Phone): Promise<void> {
+  await until("a warning", async () => {
+    await till.tap("Refund");
+    return (await till.sees("Keep the sale")).includes("already been used") || till.tap("Keep the sale");
+  });
 }
 
-/** A till's screen shows no scan. So the office lists an item once it has seen one, and no server has that listing without its cause. */
-async function hearsOfTheEntry(id: string, seat: string): Promise<void> {
-  const token = await command("token", "--home", "north", "--name", "manager", "--role", "operator");
-  await using office = await Device.open(join(directory, "manager"), { token });
-  const list = await Gate.open(office, DAY);
-  const isInside = async () => (await list.tickets()).some((it) => "scans" in it && it.scans.length > 0 && it.lines.some((line) => line.seats.includes(seat)));
-  await until("the entry at the office", async () => (await isInside()) || setTimeout(20, false));
-  await until("a listing", () => new Till(office).setItem("north", "tea", { title: "Mint tea", price: 300, unlimited: true }).then(() => true, () => false));
-  const [page, till] = await openOnly(id);
-  await button(till, "Mint tea").waitFor();
-  await page.close();
+async function revoke(phone: Phone, post: string): Promise<void> {
+  const id = await phone.frame.evaluate(`import("/seamline/browser/page.js").then(({ Device }) => Device.open("${post}")).then((it) => it.id)`);
+  await command("cluster", "revoke", String(id));
+  await phone.sees("This handheld is revoked");
 }
 
 test("the second tap of a double tap presses nothing", async () => {
-  const [page, till] = await openOnly("west-till");
-  const before = await takings(till);
+  const till = await enrol("west-till");
+  await till.hold("Field pass", "Field pass");
   for (const tender of ["Cash", "Card"]) {
-    await choose(till, "Field pass");
-    if (tender === "Card") {
-      await doubleTap(button(till, "Card"), "Charge");
-      await doubleTap(button(till, "Approved"), "Confirmed");
-    } else {
-      await doubleTap(button(till, "Cash"), "Confirmed");
-    }
-    await button(till, "Next").and(page.locator(":enabled")).waitFor();
-    await sees(till, `Confirmed · £25.00 ${tender.toLowerCase()}`);
-    await button(till, "Next").click();
+    await till.tap("Field pass");
+    if (tender === "Card") await till.tap("Card", { next: "Charge" });
+    await till.tap(tender === "Card" ? "Approved" : "Cash", { next: "Confirmed" });
+    await till.sees("Next", "button:enabled");
+    await till.sees(`Confirmed · £25.00 ${tender.toLowerCase()}`);
+    await till.tap("Next");
   }
-  await hasTaken(till, before + 50);
-});
-
-test("a reload shows the sale that was made, whether or not its answer had come", async () => {
-  const [page, till] = await openOnly("west-till");
-  const before = await takings(till);
-  const reloadAfter = async (label: string, action: string, expected: string) => {
-    const { done } = await loseAnswer(page, action, "silence");
-    await button(till, label).click();
-    await done;
-    for (let reloads = 0; reloads < 2; reloads++) {
-      await page.reload();
-      await sees(till, expected);
-    }
-  };
-  await choose(till, "Field pass");
-  await reloadAfter("Cash", "sell", "Confirmed · £25.00 cash");
-  await printedTicket(till);
-  await button(till, "Next").click();
-  await choose(till, "13B");
-  await reloadAfter("Card", "reserve", "Charge £45.00");
-  await reloadAfter("Approved", "confirm", "Confirmed · £45.00 card");
-  await printedTicket(till);
-  await hasTaken(till, before + 70);
+  await till.hasTaken(50);
 });
 
 test("a lost answer still ends in a ticket that admits, and in the sum to give back", async () => {
-  const [page, till] = await openOnly("east-till");
-  const [gatePage, gate] = await openOnly("gate-a");
-  const before = await takings(till);
-  for (const action of ["sell", "reserve", "confirm", "refund", "void"]) await loseAnswer(page, action, "reset");
-  for (const [tender, undo, advice] of [["Cash", "Void", "Voided"], ["Card", "Refund", "Refunded"]] as const) {
-    await choose(till, "Field pass");
-    await button(till, tender).click();
-    if (tender === "Card") await button(till, "Approved").click();
-    await sees(till, `Confirmed · £25.00 ${tender.toLowerCase()}`);
-    await loseAnswer(gatePage, "scan", "reset");
-    await show(gate, await printedTicket(till));
-    await sees(gate.getByRole("status"), "Welcome");
-    await hasTaken(till, before + 25);
+  const [till, gate] = [await enrol("east-till"), await enrol("gate-a")];
+  const tapAndLose = async (label: string): Promise<void> => {
+    const made = await till.interceptAnswer("lose");
+    await till.tap(label);
+    await made();
+  };
+  await till.hold("Field pass", "Field pass");
+  for (const [tender, undo] of [["Cash", "Void"], ["Card", "Refund"]] as const) {
+    await till.tap("Field pass");
+    await tapAndLose(tender);
+    if (tender === "Card") await tapAndLose("Approved");
+    await till.sees(`Confirmed · £25.00 ${tender.toLowerCase()}`);
+    await gate.interceptAnswer("lose");
+    assert.match(await gate.photographs(await till.picture()), /^Welcome/);
+    await till.hasTaken(25);
 
-    await button(till, undo).click();
-    await button(till, "Yes, ").click();
-    await sees(till, `${advice}. Give back £25.00.`);
-    await hasTaken(till, before);
-    await button(till, "Next").click();
-    if (undo === "Void") await button(till, "Clear").click();
+    await till.tap(undo);
+    await tapAndLose("Yes, ");
+    await till.sees("Give back £25.00");
+    await till.hasTaken(0);
+    await till.tap("Next");
+    if (undo === "Void") await till.tap("Clear");
   }
 });
 
-test("a double tap or a double read at a gate is one entry, and refunding a used ticket comes with a warning", async () => {
-  const [page, till] = await openOnly("west-till");
-  const [gatePage, gate] = await openOnly("gate-b");
-  const scans = new Map<string, string>();
-  gatePage.on("request", (it) => it.url().endsWith("/scan") && scans.set(it.postDataJSON().id, it.postDataJSON().code));
-  await choose(till, "13A");
-  await button(till, "Cash").click();
-  await sees(till, /Online · all sent[^]*Confirmed/);
-  const scan = button(gate.getByRole("listitem").filter({ hasText: "13A" }), "Scan");
-  await scan.scrollIntoViewIfNeeded();
-  await doubleTap(scan, "Welcome");
-  await sees(gate, /Online · all sent[^]*Welcome\s*main-stage 13A/);
+test("a double read at a gate is one entry, and refunding a used ticket comes with a warning", async () => {
+  const [till, gate, list] = [await enrol("west-till"), await enrol("gate-b"), await Gate.open(await openNative("gate"), DAY)];
+  await till.tap("13A");
+  await till.pay("Cash");
+  await gate.fill("Code", await till.code(), 2);
+  await gate.sees(/Online · all sent.*Welcome main-stage 13A/i);
+  // Some scanners end a code with two line endings.
+  await gate.fill("Code", "", 1);
+  assert.match(await gate.text(".verdict"), /^Welcome/);
 
-  await hearsOfTheEntry("west-till", "13A");
-  await button(till, "Refund").click();
-  await sees(till, "Refund £45.00 cash?");
-  await sees(till, "A ticket has already been used to get in.");
-  await photograph(page, "festival-phone-refund");
-  await button(till, "Yes, refund").click();
-  const flag = gate.getByRole("alert").filter({ hasText: "Void main-stage 13A got in, and is no longer valid" });
-  await flag.waitFor();
-  await sees(gate.getByRole("status"), "Welcome");
-  assert.equal(await gate.getByText("got in twice").count(), 0);
-  await photograph(gatePage, "festival-phone-refunded");
-  await button(flag, "Dismiss").click();
-  await flag.waitFor({ state: "detached" });
+  await untilWarned(till);
+  await till.sees("Refund £45.00 cash? A ticket has already been used to get in.");
+  await till.photograph("festival-phone-refund");
+  await till.tap("Yes, refund");
+  await gate.sees("Void main-stage 13A got in, and is no longer valid");
+  assert.match(await gate.text(), /^(?!.*got in twice).*Welcome/);
+  await gate.photograph("festival-phone-refunded");
+  while (await gate.has(".flag")) await gate.tap("Dismiss");
 
-  await gate.getByLabel("Code").evaluate((input: HTMLInputElement, code) => {
-    for (let reads = 0; reads < 2; reads++) {
-      input.value = code;
-      input.dispatchEvent(new KeyboardEvent("keydown", { key: "Enter" }));
-    }
-  }, `${[...scans.values()][0]} `);
-  await sees(gate.getByRole("status"), "Void");
-  assert.equal(scans.size, 2);
+  await gate.fill("Code", `${await till.code()} `, 2);
+  await gate.sees(/^Void/, ".verdict");
+  await gate.sees("Online · all sent");
+  const verdicts = async (): Promise<string> =>
+    (await list.tickets()).flatMap((it) => ("scans" in it && it.lines[0]?.seats[0] === "13A" ? it.scans.map(({ verdict }) => verdict) : [])).sort().join();
+  await until("both scans", async () => (await verdicts()).includes("void"));
+  assert.equal(await verdicts(), "admitted,void");
+});
+
+test("a used ticket is transferred only after a warning, and a gate's flag names its seat once", async () => {
+  const [till, gate] = [await enrol("west-till"), await enrol("gate-a")];
+  await till.tap("14B");
+  await till.fill("Customer's name", "O'Neil");
+  await till.pay("Cash");
+  assert.match(await gate.photographs(await till.picture()), /^Welcome/);
+  await untilWarned(till);
+  await till.taps("Keep the sale", "Next", "Orders");
+  await till.fill("Find an order", "o’neil");
+  await till.sees(/^O'Neil \S+ Main Stage 14B$/, ".orders");
+  await till.tap("O'Neil");
+  await till.fill("New holder", "Grace");
+  await till.tap("Transfer");
+  await till.sees(/already been used|cannot find out/);
+  await till.taps("Transfer anyway", "Next", "O'Neil", "Refund all", "In cash");
+  assert.equal((await gate.sees("14B", ".flag")).match(/14B/g)!.length, 1);
+});
+
+test("an offline void says that its seat must wait, and the seat sells again once the till is online", async () => {
+  const till = await enrol("west-till");
+  await till.hold("14A");
+  await till.switchWifi(false);
+  await till.taps("14A", "Cash", "Void", "Yes, void");
+  await till.sees("14A can be sold again once this till is online.");
+  await till.tap("Next");
+  await till.switchWifi(true);
+  await until("the seat's sale", async () => (await till.tap("14A"), (await till.pay("Cash")).includes("Confirmed")));
+});
+
+test("a charge that has outlived its reservation is called off", async () => {
+  const till = await enrol("east-till");
+  await till.tap("Hoodie");
+  await till.pay("Card");
+  await till.frame.evaluate((now) => void (Date.now = () => now), Date.now() + 11 * 60_000);
+  await till.sees("Do not charge the card.");
+  await till.tap("Declined");
 });
 
 test("while the servers hang a till sells what it holds, and gives up on what it does not", async () => {
-  const [, till] = await openOnly("east-till");
-  const before = await takings(till);
-  await button(till, "13G").and(till.locator(".held")).waitFor();
-  await button(till, "11A").click();
+  const till = await enrol("east-till");
+  await till.hold("13G");
+  await till.tap("11A");
   await whileHung(servers, async () => {
-    await button(till, "Cash").click();
-    await sees(till, /No sale. (No answer in time|Seat 11A is not held)/);
-    await choose(till, "13G");
-    await button(till, "Clear").click();
-    await choose(till, "13G");
-    await button(till, "Card").click();
-    await button(till, "Approved").click();
-    await sees(till, /(No uplink|Connecting) · \d+ saved here[^]*Confirmed · £45.00 card/);
+    await till.tap("Cash");
+    await till.sees(/No sale. (No answer in time|Seat 11A is not held)/);
+    await till.taps("Clear", "13G", "Card", "Approved");
+    await till.sees(/Offline · \d+ saved here.*Confirmed · £45.00 card/);
   });
-  await sees(till, "Online · all sent");
-  await hasTaken(till, before + 45);
+  await till.sees("Online · all sent");
+  await till.hasTaken(45);
 });
 
-test("while the app hangs its screens say so, and a sale that was under way is made once", async () => {
-  const [page, till] = await openOnly("east-till");
-  const before = await takings(till);
-  await choose(till, "13H");
-  const warning = page.getByText("The app does not answer");
-  await whileHung([app.process], async () => {
-    await button(till, "Cash").click();
-    await warning.waitFor();
-    await sees(till, "Do not ring it up again");
-    await photograph(page, "festival-phone-hung");
-  });
-  await sees(till, "Confirmed · £45.00 cash");
-  await warning.waitFor({ state: "hidden" });
-  await hasTaken(till, before + 45);
+test("while its device hangs a screen says so, and a sale that was under way is made once", async () => {
+  const till = await enrol("east-till");
+  await till.hold("13H");
+  await till.tap("13H");
+  await till.frame.evaluate(`{
+    const [{ postMessage }, held] = [Worker.prototype, []];
+    Worker.prototype.postMessage = function (message) { held.push([this, message]); };
+    window.thaw = () => { Worker.prototype.postMessage = postMessage; for (const [worker, message] of held) worker.postMessage(message); };
+  }`);
+  await till.tap("Cash");
+  await till.sees(/The device does not answer.*Do not ring it up again/);
+  await till.frame.evaluate("thaw()");
+  await till.sees(/^(?!.*does not answer).*Confirmed · £45.00 cash/);
+  await till.hasTaken(45);
 });
 
-test("a revoked till says so, and to reverse a charge, and the other sells on, also after a restart", async () => {
-  for (const isFirstRun of [true, false]) {
-    if (!isFirstRun) app = await app.stop().then(startApp);
-    const page = await open("", 1500, 840);
-    const handheld = (name: string) => page.getByRole("region", { name });
-    const [west, east] = [handheld("West box office"), handheld("East box office")];
-    if (isFirstRun) {
-      await choose(west, "15A");
-      assert.match(await pay(west, "Card"), /Charge/);
-    }
-    for (const [id, name] of [["west-till", "West box office"], ["gate-a", "Gate A"]] as const) {
-      if (isFirstRun) await command("cluster", "revoke", id);
-      await sees(handheld(name), "This handheld is revoked");
-    }
-    if (isFirstRun) {
-      await button(west, "Approved").click();
-      await sees(west, "No sale. Reverse the charge of £45.00");
-      await photograph(page, "festival-revoked");
-      await button(west, "Next").click();
-    }
-    assert.equal(await button(west, "Cash").count(), 0);
-    await choose(east, "Poster");
-    await button(east, "Cash").click();
-    await sees(east, "Confirmed · £8.00 cash");
-    await tab(east, "Takings");
-    await sees(east, "The servers' figure for this till matches");
+test("a revoked till says so, and to reverse a charge, and the other sells on, also after a reload", async () => {
+  const [west, east, gate] = [await enrol("west-till"), await enrol("east-till"), await enrol("gate-a")];
+  await west.tap("15A");
+  assert.match(await west.pay("Card"), /Charge/);
+  await revoke(west, "west-till");
+  await revoke(gate, "gate-a");
+  await west.tap("Approved");
+  await west.sees("No sale. Reverse the charge of £45.00");
+  await west.photograph("festival-phone-revoked");
+  await west.tap("Next");
+  for (const isReloaded of [false, true]) {
+    if (isReloaded) for (const phone of [west, east, gate]) await phone.reload();
+    for (const phone of [west, gate]) await phone.sees("This handheld is revoked");
+    assert.doesNotMatch(await west.text(), /Cash/);
+    await east.tap("Poster");
+    assert.match(await east.pay("Cash"), /Confirmed · £8.00 cash/);
+    await east.taps("Next", "Takings");
+    await east.sees("The servers' figure for this till matches");
+    await east.tap("Sell");
   }
 });

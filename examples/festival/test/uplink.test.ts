@@ -1,58 +1,52 @@
-/** The site loses its uplink and keeps its Wi-Fi. */
+/** The site loses its uplink and keeps its Wi-Fi. Its gates run in Node. */
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { before, test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import type { Locator } from "playwright-core";
-import { button, directory, open, photograph, sees, show, startApp, startCluster } from "./festival.js";
+import { fileURLToPath } from "node:url";
+import { command, directory, enrol, startFestival, whileHung } from "./festival.js";
+import { until } from "./phone.js";
 
 /** The lab's limit for a hint. It is counted in looks, so that a stall of the whole machine counts as only one. */
 const HINT_WITHIN_MS = 1000;
 const LOOK_INTERVAL_MS = 20;
 
-before(async () => {
-  await startCluster();
-  await startApp();
-});
+async function startGate(name: string, context: TestContext): Promise<{ scan(code: string): void; says(text: RegExp): Promise<void> }> {
+  const token = (await command("token", "--home", "north", "--name", name, "--role", "gate")).trim();
+  const flags = ["--data", join(directory, name), "--token", token, "--nearby", "127.0.0.1:0"];
+  const gate = spawn(process.execPath, [fileURLToPath(new URL("../src/nearby/gate.js", import.meta.url)), ...flags], { stdio: ["pipe", "pipe", "inherit"] });
+  const ended = once(gate, "exit");
+  context.after(() => (gate.stdin.end(), ended));
+  let said = "";
+  gate.stdout.on("data", (more) => (said += more));
+  return { scan: (code) => gate.stdin.write(`${code}\n`), says: (text) => until(async () => `${text} in ${said}`, async () => text.test(said)) };
+}
 
-/** No screen shows that a hint has come. But a gate writes each hint to its file, once scans go by that hint. */
+/** Nothing shows that a hint has come. But a gate writes each hint to its file, once scans go by that hint. */
 async function hearsOfAScan(gate: string): Promise<void> {
-  const hints = join(directory, "cluster", "festival", gate, "nearby");
-  for (let looks = 1; !(await readFile(hints)).includes("scan/"); looks++) {
+  for (let looks = 1; !(await readFile(join(directory, gate, "nearby"))).includes("scan/"); looks++) {
     assert(looks * LOOK_INTERVAL_MS <= HINT_WITHIN_MS, `no scan's hint reached ${gate} in time`);
     await setTimeout(LOOK_INTERVAL_MS);
   }
 }
 
-/** Sells a seat that the till holds, and returns a picture of its ticket. */
-async function sell(till: Locator, seat: string): Promise<Buffer> {
-  await button(till, seat).click();
-  await button(till, "Cash").click();
-  await sees(till, "Confirmed");
-  return till.getByRole("img", { name: "QR code" }).screenshot();
-}
-
-test("with the uplink down, a ticket that has been through one gate is refused at the other", async () => {
-  const page = await open("", 1500, 840);
-  const handheld = (name: string) => page.getByRole("region", { name });
-  const [west, gateA, gateB] = [handheld("West box office"), handheld("Gate A"), handheld("Gate B")];
-  await button(west, "14C").and(page.locator(".held")).waitFor();
-  for (const one of [west, gateA, gateB]) await sees(one, /Online · .* · 3 neighbours/);
-
-  await page.getByRole("switch", { name: "Uplink" }).click();
-  for (const one of [west, gateA, gateB]) await sees(one, /No uplink · .* · 3 neighbours/);
-  const ticket = await sell(west, "14C");
-  await show(gateA, ticket);
-  await sees(gateA.getByRole("status"), /Welcome\s*main-stage 14C\s*Signed by its till/);
-  await sees(gateA, "1 inside");
-  await hearsOfAScan("gate-b");
-  await show(gateB, ticket);
-  await sees(gateB.getByRole("status"), /Already in\s*main-stage 14C\s*Came in at Gate A at .*Heard from a neighbour/);
-  await photograph(page, "festival-no-uplink");
-
-  await page.getByRole("switch", { name: "Uplink" }).click();
-  for (const one of [west, gateA, gateB]) await sees(one, "Online · all sent");
-  await sees(gateB, "1 inside");
+test("with the uplink down, a browser's ticket that has been through one gate is refused at the other", async (context) => {
+  const servers = await startFestival();
+  const [till, gateA, gateB] = [await enrol("west-till"), await startGate("gate-a", context), await startGate("gate-b", context)];
+  await till.hold("14C");
+  for (const gate of [gateA, gateB]) await gate.says(/Online. Neighbours: 1.\n$/);
+  await whileHung([...servers.values()], async () => {
+    for (const gate of [gateA, gateB]) await gate.says(/No uplink. Neighbours: 1.\n$/);
+    await till.taps("14C", "Cash");
+    await till.sees("Confirmed");
+    gateA.scan(await till.code());
+    await gateA.says(/admitted: main-stage 14C/);
+    await hearsOfAScan("gate-b");
+    gateB.scan(await till.code());
+    await gateB.says(/duplicate: main-stage 14C. Came in at gate-a. Heard from a neighbour/);
+  });
 });

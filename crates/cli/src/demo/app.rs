@@ -1,4 +1,4 @@
-//! `seamline demo --keep --app`: the tills and gates of `examples/festival`, on the demo's cluster.
+//! `seamline demo --keep --app`: the office of `examples/festival`, which hands out tills and gates on the demo's cluster.
 
 use std::path::Path;
 use std::process::Stdio;

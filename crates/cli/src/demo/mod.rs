@@ -42,7 +42,7 @@ pub struct Arguments {
     /// Afterwards, keep the cluster running with live trade to watch in its console, until Ctrl-C
     #[arg(long)]
     keep: bool,
-    /// With --keep, also serve the festival app: the path of its built server/main.js, for Node
+    /// With --keep, also serve the festival app: the path of its built office/main.js, for Node
     #[arg(long, value_name = "FILE", requires = "keep")]
     app: Option<PathBuf>,
 }

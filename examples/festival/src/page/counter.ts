@@ -2,18 +2,24 @@
 
 import { type TemplateResult, html, nothing } from "lit-html";
 import { ROWS, STAGE } from "../programme.js";
-import type { Basket, TillScreen } from "../screens.js";
-import { type Taps, money, redraw, requestId } from "./handheld.js";
+import type { Choices, Tender, TillScreen } from "../screens.js";
+import { type Taps, money, redraw } from "./handheld.js";
 
-export type Choices = Pick<Basket, "seats" | "goods" | "name">;
+export interface CounterActions {
+  change(choices: Choices): void;
+  pay(choices: Choices, tender: Tender): void;
+  /** Goes on to a tip, or a split payment. */
+  tender(choices: Choices, total: number): void;
+  hold(choices: Choices): void;
+  handBack(): void;
+}
 
 export class Counter {
   #basket: Choices = emptyBasket();
 
   constructor(
     private readonly taps: Taps,
-    private readonly pay: (basket: Basket) => void,
-    private readonly change: (choices: Choices) => void,
+    private readonly actions: CounterActions,
   ) {}
 
   get choices(): Choices {
@@ -33,10 +39,9 @@ export class Counter {
     const lines = Object.entries(goods).map(([item, count]) => ({ count, ...screen.catalog[item]! }));
     const total = lines.reduce((sum, { count, price }) => sum + count * price, seats.length * stage.price);
     const chosen = [...seats, ...lines.map(({ count, title }) => `${count} × ${title}`)];
-    const pay = (tender: Basket["tender"], label: string) => {
-      const tap = this.taps.handler(() => this.pay({ ...this.#basket, goods, id: requestId(), tender }));
-      return html`<button class="primary" ?disabled=${chosen.length === 0 || this.taps.guard.isUp} @click=${tap}>${label}</button>`;
-    };
+    const choices = { ...this.#basket, goods };
+    const button = (label: string, act: () => void, style: string): TemplateResult =>
+      html`<button class=${style} ?disabled=${chosen.length === 0 || this.taps.guard.isUp} @click=${this.taps.handler(act)}>${label}</button>`;
     const named = ({ target }: { target: HTMLInputElement }) => {
       this.#choose({ name: target.value });
       redraw();
@@ -45,20 +50,24 @@ export class Counter {
       <div class="seats">${ROWS.map((row) => html`<span>${parseInt(row[0]!)}</span>${row.map((seat) => this.#seat(screen, seat))}`)}</div>
       <p class="legend"><span class="held">Held here</span><span class="free">Free</span><span class="out">Not here</span><span class="sold">Sold</span></p>
       <div class="goods">${Object.keys(screen.goods).map((item) => this.#good(screen, item))}</div>
-      ${notice}
-      <div class="basket">
-        <span>${chosen.join(", ") || "Tap a seat or an item"}</span>
-        ${chosen.length > 0 ? html`<button class="quiet" @click=${this.taps.handler(() => this.#choose(emptyBasket()))}>Clear</button>` : nothing}
-        <b>${money(total)}</b>
-      </div>
-      <div class="pair">
-        <input aria-label="Customer's name" placeholder="Name" maxlength="100" autocomplete="off" .value=${name} @input=${named} />
-        ${pay("cash", "Cash")}${pay("card", "Card")}
+      ${screen.held > 0 ? html`<p class="holding"><span>${screen.held} held here until this page is closed</span>${this.taps.button("Hand back", this.actions.handBack, "quiet")}</p>` : nothing}
+      <div class="checkout">
+        ${notice}
+        <div class="basket"><span>${chosen.join(", ") || "Tap a seat or an item"}</span><b>${money(total)}</b></div>
+        <div class="pair extras">
+          <input aria-label="Customer's name" placeholder="Name" maxlength="100" autocomplete="off" .value=${name} @input=${named} />
+          ${screen.isPersistent && screen.isOnline ? button("Hold", () => this.actions.hold(choices), "quiet") : nothing}
+          <button class="quiet" ?disabled=${chosen.length === 0} @click=${this.taps.handler(() => this.#choose(emptyBasket()))}>Clear</button>
+        </div>
+        <div class="pair">
+          ${button("Tip or split", () => this.actions.tender(choices, total), "")}
+          ${button("Cash", () => this.actions.pay(choices, "cash"), "primary")}${button("Card", () => this.actions.pay(choices, "card"), "primary")}
+        </div>
       </div>`;
   }
 
   #choose(changes: Partial<Choices>): void {
-    this.change({ ...this.#basket, ...changes });
+    this.actions.change({ ...this.#basket, ...changes });
   }
 
   #seat(screen: TillScreen, seat: string): TemplateResult {
@@ -75,8 +84,8 @@ export class Counter {
     const { held, availability } = screen.goods[item]!;
     const chosen = this.#basket.goods[item] ?? 0;
     const isGrey = availability === "out" || (!screen.isOnline && !unlimited && chosen >= held);
-    return html`<button ?disabled=${isGrey} @click=${this.taps.handler(() => this.#choose({ goods: { ...this.#basket.goods, [item]: chosen + 1 } }))}>
-      <b>${title}</b>${money(price)}<small>${closed ? "closed" : unlimited ? "no limit" : availability === "out" ? "none now" : `${held} held here`}</small>
+    return html`<button class=${held > 0 ? "held" : ""} ?disabled=${isGrey} @click=${this.taps.handler(() => this.#choose({ goods: { ...this.#basket.goods, [item]: chosen + 1 } }))}>
+      <b>${title}</b>${money(price)}<small>${closed ? "closed" : unlimited ? "no limit" : held > 0 ? `${held} held here` : !screen.isOnline ? "not held" : availability === "out" ? "none now" : "in stock"}</small>
     </button>`;
   }
 }

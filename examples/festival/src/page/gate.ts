@@ -4,15 +4,13 @@
  */
 
 import { type TemplateResult, html, nothing } from "lit-html";
-import type { Scanned } from "seamline";
-import { GATES } from "../programme.js";
-import type { GateScreen, Judged, Paper } from "../screens.js";
-import { TapGuard, frame, insist, redraw, requestId } from "./handheld.js";
-
-declare const jsQR: (pixels: Uint8ClampedArray, width: number, height: number) => { data: string } | null;
-
-/** A camera gives more pixels than a code needs, and they take long to search. */
-const PHOTO_SIDE_MAX = 1600;
+import type { Scanned } from "seamline/browser";
+import type { Entrance } from "../handheld/gate.js";
+import { POSTS } from "../programme.js";
+import type { GateScreen, Judged } from "../screens.js";
+import { TapGuard, forStaff, frame, redraw, requestId } from "./handheld.js";
+import { readPhoto } from "./qr.js";
+import { type Paper, queue } from "./queue.js";
 
 type Shown = { tone: "idle" | "go" | "stop"; headline: string; what: string; why: string };
 
@@ -24,9 +22,12 @@ export class GatePage {
   #isReading = false;
   #lastCode: unknown;
 
-  draw(screen: GateScreen, papers: Paper[]): TemplateResult {
+  constructor(private readonly entrance: Entrance) {}
+
+  draw(screen: GateScreen): TemplateResult {
+    const [{ handheld }, papers] = [this.entrance, queue()];
     const { tone, headline, what, why } = this.#shown;
-    const scan = (code: string | Promise<string>) => this.#scan(screen, code);
+    const scan = (code: string | Promise<string>) => this.#scan(code);
     // Some scanners end a code with two line endings.
     const typed = ({ key, target }: KeyboardEvent & { target: HTMLInputElement }) => key === "Enter" && target.value.trim() && scan(take(target));
     const photographed = ({ target }: { target: HTMLInputElement }) => scan(readPhoto(target.files![0]!).finally(() => take(target)));
@@ -37,6 +38,7 @@ export class GatePage {
         <button ?disabled=${this.#isBusy} @click=${() => scan(code)}>Scan</button>
       </li>`;
     return frame(
+      handheld,
       screen,
       `Entrance · ${screen.admitted} inside`,
       html`<div class="body">
@@ -45,7 +47,7 @@ export class GatePage {
           <input aria-label="Code" placeholder="Scanner input" autocomplete="off" @keydown=${typed} />
           <label class="primary">Camera<input type="file" accept="image/*" capture="environment" @change=${photographed} /></label>
         </div>
-        ${screen.flagged.map((it) => flag(screen.id, it))}
+        ${screen.flagged.map((it) => flag(handheld.post.id, it))}
         ${papers.length > 0 ? html`<h3>In the queue</h3><ul class="queue">${papers.map(customer)}</ul>` : nothing}
       </div>`,
     );
@@ -55,8 +57,8 @@ export class GatePage {
     return this.#isReading || this.#guard.isUp;
   }
 
-  /** A scanner may read one code twice in a moment. A scan that is sent again has the same id, and so gets the first verdict. */
-  async #scan(screen: GateScreen, code: string | Promise<string>): Promise<void> {
+  /** A scanner may read one code twice in a moment. */
+  async #scan(code: string | Promise<string>): Promise<void> {
     if (code === this.#lastCode && this.#isBusy) return;
     this.#lastCode = code;
     this.#isReading = true;
@@ -64,9 +66,10 @@ export class GatePage {
     redraw();
     let shown: Shown;
     try {
-      shown = show(await insist(screen.id, "scan", { id: requestId(), code: await code }));
+      shown = show(await this.entrance.scan(requestId(), await code));
+      await this.entrance.handheld.onChange();
     } catch (error) {
-      shown = { tone: "idle", headline: "Try again", what: "", why: (error as Error).message };
+      shown = { tone: "idle", headline: "Try again", what: "", why: forStaff(error) };
     }
     // A late verdict must not be taken for the next guest's.
     if (code !== this.#lastCode) return;
@@ -90,14 +93,13 @@ function flag(gate: string, { id, kind, what }: GateScreen["flagged"][number]): 
 function show(scan: Judged): Shown {
   if (scan.verdict === "refused") return { tone: "stop", headline: "Refused", what: scan.reason.replace("_", " "), why: scan.message };
   const what = `${scan.item} ${scan.seat ?? ""}`;
-  const source = scan.hinted_by.length > 0 ? " Heard from a neighbour." : "";
   switch (scan.verdict) {
     case "admitted":
       return { tone: "go", headline: "Welcome", what, why: scan.on_trust ? "Signed by its till. The sale has not reached this gate yet." : "On this gate's list." };
     case "duplicate":
-      return { tone: "stop", headline: "Already in", what, why: firstEntry(scan.entered) + source };
+      return { tone: "stop", headline: "Already in", what, why: firstEntry(scan.entered) };
     case "void":
-      return { tone: "stop", headline: "Void", what, why: `This ticket was refunded, or passed on.${source}` };
+      return { tone: "stop", headline: "Void", what, why: "This ticket was refunded, or passed on." };
     default:
       return { tone: "stop", headline: "Not here", what, why: "" };
   }
@@ -105,7 +107,7 @@ function show(scan: Judged): Shown {
 
 function firstEntry(entered: Scanned["entered"]): string {
   if (!entered) return "This ticket has been scanned before.";
-  const gate = GATES.find(({ id }) => id === entered.gate)?.title ?? "another gate";
+  const gate = POSTS.find(({ id }) => entered.gate?.startsWith(id))?.title ?? "another gate";
   return `Came in at ${gate} at ${new Date(entered.at_ms).toLocaleTimeString("en-GB")}.`;
 }
 
@@ -119,16 +121,4 @@ function take(input: HTMLInputElement): string {
   const { value } = input;
   input.value = "";
   return value;
-}
-
-async function readPhoto(file: File): Promise<string> {
-  const photo = await createImageBitmap(file);
-  const scale = Math.min(1, PHOTO_SIDE_MAX / Math.max(photo.width, photo.height));
-  const width = Math.round(photo.width * scale);
-  const height = Math.round(photo.height * scale);
-  const canvas = new OffscreenCanvas(width, height).getContext("2d")!;
-  canvas.drawImage(photo, 0, 0, width, height);
-  const found = jsQR(canvas.getImageData(0, 0, width, height).data, width, height);
-  if (!found) throw new Error("There is no QR code in that picture.");
-  return found.data;
 }

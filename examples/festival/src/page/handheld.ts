@@ -1,13 +1,14 @@
 /** What a till's screen and a gate's have in common. */
 
 import { type TemplateResult, html, nothing } from "lit-html";
-import type { Actions, HandheldScreen, TillScreen } from "../screens.js";
+import { SeamlineError } from "seamline/browser";
+import type { Handheld } from "../handheld/handheld.js";
+import type { Catalog, HandheldScreen } from "../screens.js";
 
 /** The second tap of a double tap comes within this time, and must not press whatever has appeared under the finger. */
 const DOUBLE_TAP_MS = 600;
-/** Longer than a handheld takes over any request. */
-const ANSWER_WAIT_MS = 15_000;
-const RETRY_INTERVAL_MS = 1000;
+/** None is easily taken for another. */
+const ID_LETTERS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
 const pounds = new Intl.NumberFormat("en-GB", { style: "currency", currency: "GBP" });
 
@@ -15,8 +16,12 @@ export function money(pence: number): string {
   return pounds.format(pence / 100);
 }
 
+export function clockTime(at_ms: number): string {
+  return new Date(at_ms).toLocaleTimeString("en-GB", { timeStyle: "short" });
+}
+
 /** An item that has left the catalog goes by its name. */
-export function titleOf(catalog: TillScreen["catalog"], item: string): string {
+export function titleOf(catalog: Catalog, item: string): string {
   return catalog[item]?.title ?? item;
 }
 
@@ -61,48 +66,47 @@ export class Taps {
   }
 }
 
-/** It begins with the time, so sales that are named by it sort in the order of their making. */
+/** Short enough to read out from a ticket. It is no counter, since a copy of this browser's profile would count alike. */
 export function requestId(): string {
-  return [Date.now(), ...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
+  return [...crypto.getRandomValues(new Uint8Array(12))].map((byte) => ID_LETTERS[byte % ID_LETTERS.length]).join("");
 }
 
-/** The handheld's own answer, that it did not do what it was asked. After any other error, it may have. */
-class Declined extends Error {}
-
-export async function ask<A extends keyof Actions>(id: string, action: A, request: Parameters<Actions[A]>[0]): Promise<ReturnType<Actions[A]>> {
-  const headers = { "content-type": "application/json" };
-  const signal = AbortSignal.timeout(ANSWER_WAIT_MS);
-  const response = await fetch(`/${id}/${action}`, { method: "POST", headers, body: JSON.stringify(request), signal });
-  if (!response.ok) throw new (response.status === 400 ? Declined : Error)(await response.text());
-  return response.json();
+/** The library's messages are for a programmer, who finds them in the browser's log. */
+export function forStaff(error: unknown, conflict = "That sale has changed. Open it again under Orders."): string {
+  if (!(error instanceof SeamlineError)) return (error as Error).message;
+  const words: Record<string, string> = {
+    unavailable: "That needs the network. Try again once this handheld is online.",
+    not_found: "This handheld cannot find that. It may have expired.",
+    conflict,
+  };
+  console.warn(error.message);
+  return words[error.code] ?? error.message;
 }
 
-/** Sends a request until the handheld answers. The request must be safe to repeat. */
-export async function insist<A extends keyof Actions>(id: string, action: A, request: Parameters<Actions[A]>[0]): Promise<ReturnType<Actions[A]>> {
-  for (;;) {
-    try {
-      return await ask(id, action, request);
-    } catch (error) {
-      if (error instanceof Declined) throw error;
-      await new Promise((wake) => setTimeout(wake, RETRY_INTERVAL_MS));
-    }
-  }
+/** Chromium keeps the storage of a site that is installed, or may notify. Firefox asks. It counts from the device's next run. */
+async function askForPersistence(): Promise<void> {
+  if (!(await navigator.storage.persist()) && "Notification" in window) await Notification.requestPermission();
+  if (await navigator.storage.persist()) location.reload();
+  else alert("This browser has said no. Install the app from its menu, and open it outside a private window.");
 }
 
-export function frame(screen: HandheldScreen, subtitle: string, body: TemplateResult): TemplateResult {
-  const { id, title, isWifiOn, isOnline, neighbours, unsent, trouble } = screen;
-  const saved = unsent > 0 ? `${unsent} saved here, to send` : isOnline ? "all sent" : "nothing to send";
-  const link = isOnline ? "Online" : trouble?.isBarred ? "Barred" : !isWifiOn ? "Offline" : neighbours > 0 ? "No uplink" : "Connecting";
-  const company = neighbours === 0 ? "" : ` · ${neighbours} ${neighbours === 1 ? "neighbour" : "neighbours"}`;
-  return html`<section id=${id} class="handheld ${isOnline ? "" : "offline"}" aria-label=${title}>
+export function frame(handheld: Handheld, screen: HandheldScreen, subtitle: string, body: TemplateResult): TemplateResult {
+  const { title, isWifiOn, isOnline, isPersistent, unsent, trouble } = screen;
+  const saved = unsent > 0 ? `${unsent} ${isPersistent ? "saved here, to send" : "to send: keep this page open"}` : isOnline ? "all sent" : "nothing to send";
+  const link = isOnline ? "Online" : trouble?.isBarred ? "Barred" : "Offline";
+  const fleeting = html`<p class="fleeting">
+    <span>This browser may clear its storage, so only what is sent is final.</span><button class="quiet" @click=${askForPersistence}>Allow offline</button>
+  </p>`;
+  return html`<section class="handheld ${isOnline ? "" : "offline"}" aria-label=${title}>
     <header>
       <div>
-        <h2><a href="?only=${id}">${title}</a></h2>
+        <h2>${title}</h2>
         <p>${subtitle}</p>
       </div>
-      <button class="wifi" role="switch" aria-checked=${isWifiOn} @click=${() => ask(id, "wifi", { isOn: !isWifiOn })}>Wi-Fi<i></i></button>
+      <button class="wifi" role="switch" aria-checked=${isWifiOn} @click=${() => handheld.switchWifi(!isWifiOn)}>Wi-Fi<i></i></button>
     </header>
-    <p class="link"><b>${link}</b> · ${saved}${company}</p>
+    <p class="link"><b>${link}</b> · ${saved}</p>
+    ${isPersistent ? nothing : fleeting}
     ${trouble ? html`<p class="flag trouble" role="alert">${trouble.message}</p>` : nothing}
     ${body}
   </section>`;

@@ -1,43 +1,75 @@
-/** Shows every handheld side by side, or with `?only=west-till` just one, filling a phone's screen. */
+/** One till or gate, filling a phone's screen. Its device runs in this browser. */
 
 import { html, render } from "lit-html";
-import { GATES, TILLS } from "../programme.js";
-import type { Screens } from "../screens.js";
+import { Entrance } from "../handheld/gate.js";
+import { Handheld } from "../handheld/handheld.js";
+import { BoxOffice } from "../handheld/till.js";
+import type { Post } from "../programme.js";
+import { enrolledPosts, failureToOpen, linkTo, readLink, showStart } from "./enrolment.js";
 import { GatePage } from "./gate.js";
-import { ask } from "./handheld.js";
+import { SavedStep } from "./saved-step.js";
 import { TillPage } from "./till.js";
 
-/** The app sends the screens every second, changed or not. */
+/** Nothing tells a page that a right was recalled, or that a price has changed. */
+const REFRESH_INTERVAL_MS = 1000;
 const SILENCE_MAX_MS = 5000;
 
-const asked = new URLSearchParams(location.search).get("only");
-const only = (asked && [...TILLS, ...GATES].find(({ id }) => id.startsWith(asked))?.id) || null;
-const isShown = ({ id }: { id: string }) => only === null || only === id;
-const tills = new Map(TILLS.filter(isShown).map(({ id }) => [id, new TillPage(id)]));
-const gates = new Map(GATES.map(({ id }) => [id, new GatePage()]));
-let screens: Screens = { tills: [], gates: [], papers: [], isUplinkOn: true };
+const main = document.querySelector("main")!;
 
-function draw(): void {
-  const page = html`
-    ${screens.tills.filter(isShown).map((screen) => tills.get(screen.id)!.draw(screen))}
-    ${screens.gates.filter(isShown).map((screen) => gates.get(screen.id)!.draw(screen, screens.papers))}
-  `;
-  render(page, document.querySelector("main")!);
-  const switchUplink = () => ask("site", "uplink", { isOn: !screens.isUplinkOn });
-  const uplink = html`<button class="wifi" role="switch" aria-checked=${screens.isUplinkOn} @click=${switchUplink}>Uplink<i></i></button>`;
-  render(uplink, document.getElementById("uplink")!);
+/** Draws what `read` finds, whenever that may have changed. */
+function keepShowing<Screen>(handheld: Handheld, read: () => Promise<Screen>, draw: (screen: Screen) => unknown): void {
+  let screen: Screen | undefined;
+  let watchdog: ReturnType<typeof setTimeout> | undefined;
+  const redraw = (): void => void (screen && render(draw(screen), main));
+  const show = async (): Promise<void> => {
+    watchdog ??= setTimeout(() => document.body.classList.add("stopped"), SILENCE_MAX_MS);
+    screen = await read();
+    clearTimeout(watchdog);
+    watchdog = undefined;
+    document.body.classList.remove("stopped");
+    redraw();
+  };
+  // Calls that come while one reading is under way share the next.
+  let [last, isQueued] = [Promise.resolve(), false];
+  const refresh = (): Promise<void> => {
+    if (isQueued) return last;
+    isQueued = true;
+    return (last = last.then(() => {
+      isQueued = false;
+      return show().catch(console.warn);
+    }));
+  };
+  handheld.onChange = refresh;
+  for (const event of ["redraw", "storage"]) addEventListener(event, redraw);
+  setInterval(refresh, REFRESH_INTERVAL_MS);
+  void refresh();
 }
 
-document.body.classList.toggle("only", only !== null);
-addEventListener("redraw", draw);
-const source = new EventSource("/screens");
-const warn = () => document.body.classList.add("stopped");
-let watchdog = setTimeout(warn, SILENCE_MAX_MS);
-source.onerror = warn;
-source.onmessage = ({ data }) => {
-  clearTimeout(watchdog);
-  watchdog = setTimeout(warn, SILENCE_MAX_MS);
-  document.body.classList.remove("stopped");
-  screens = JSON.parse(data);
-  draw();
-};
+async function work(post: Post, token: string | undefined): Promise<void> {
+  document.title = `${post.title} · Brightwater`;
+  render(html`<section class="handheld"><div class="body"><p class="prompt">${token ? "Enrolling." : "Opening."}</p></div></section>`, main);
+  const handheld = await Handheld.open(post, token);
+  history.replaceState(null, "", linkTo(post));
+  if (post.role === "gate") {
+    const entrance = await Entrance.open(handheld);
+    const page = new GatePage(entrance);
+    return keepShowing(handheld, () => entrance.screen(), (screen) => page.draw(screen));
+  }
+  const office = new BoxOffice(handheld, post.cashier);
+  const page = new TillPage(office, await SavedStep.open(handheld.device.id));
+  keepShowing(handheld, () => office.screen(), (screen) => page.draw(screen));
+  setInterval(() => page.count(), REFRESH_INTERVAL_MS);
+}
+
+// It is missing from a private window of some browsers, and from a page that is not secure.
+navigator.serviceWorker?.register("/service-worker.js").catch(console.warn);
+addEventListener("hashchange", () => location.reload());
+
+const [{ post: named, token }, enrolled] = [readLink(location.href), await enrolledPosts()];
+// The installed app starts with no post in its address.
+const post = named ?? (enrolled.length === 1 && location.search === "?installed" ? enrolled[0] : undefined);
+if (post && (token || enrolled.includes(post))) {
+  await work(post, token).catch((error: Error) => showStart(main, [], failureToOpen(post, error, enrolled.includes(post))));
+} else {
+  showStart(main, enrolled);
+}

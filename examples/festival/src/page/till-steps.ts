@@ -1,27 +1,24 @@
 /**
- * Where a till is in serving a customer. The step is saved before anything is sent, so a reload carries on from it.
- * A request that got no answer may have been carried out, so the till sends it again until it has one. The request's
- * id makes that safe.
+ * Where a till is in serving a customer. The step is saved before the device is asked anything, so a reload carries on
+ * from it. What was asked may or may not have been done, so it is asked again. The request's id makes that safe.
  */
 
-import type { Code, Order, Refusal, Refused, Reservation } from "seamline";
-import type { Basket, Handover, Sold, TillScreen } from "../screens.js";
-import type { Choices } from "./counter.js";
-import { ask, insist, money, titleOf } from "./handheld.js";
+import type { Code, Order, Refusal, Refused, Reservation } from "seamline/browser";
+import type { BoxOffice } from "../handheld/till.js";
+import { each } from "../places.js";
+import type { Basket, Catalog, Choices, Handover, Reversal, Sold } from "../screens.js";
+import { forStaff, money, titleOf } from "./handheld.js";
+import { cardAmount } from "./payment.js";
 
 export type Paid = Sold & { basket: Basket };
 
-/** A refund or a void. An order does not say how it was paid for, so its cashier chooses the tender. */
-export interface Reversal {
-  kind: "refund" | "void";
-  sale: string;
-  total: number;
-  tender: Basket["tender"] | null;
-}
-
 export type Step =
   | { at: "counter"; basket?: Choices }
+  | { at: "holding" | "returning"; choices: Choices }
+  | { at: "tendering"; choices: Choices; total: number }
   | { at: "selling"; basket: Basket }
+  /** The card was charged for a basket that came to `total`, but its reservation was over by then. */
+  | { at: "reselling"; basket: Basket; total: number }
   | { at: "charging" | "confirming" | "cancelling"; basket: Basket; reservation: Reservation }
   | { at: "receipt"; paid: Paid }
   | { at: "order"; order: Order }
@@ -29,7 +26,7 @@ export type Step =
   | { at: "warning"; order: Order; handover: Handover; warning: string }
   | { at: "tickets"; title: string; sale: string; codes: Code[] }
   | { at: "asking"; reversal: Reversal; warning: string; back: Step }
-  | { at: "reversing"; reversal: Reversal; id: string; back: Step }
+  | { at: "reversing"; reversal: Reversal; back: Step }
   | { at: "advising"; advice: string; next: Step };
 
 /** The next step, and what to tell the cashier there. */
@@ -40,40 +37,43 @@ const REFUSALS: Partial<Record<Refusal, string>> = {
   closed: "is no longer on sale.",
   seat_taken: "has just been sold.",
   none_now: "is with another till, which may have sold it. It will light up if it comes back.",
+  holds_too_many: "is more than this till may hold. Hand some back, or ask the office to release what its earlier runs hold.",
   offline: "is not held by this till, which has no network.",
 };
 
-export function savedStep(till: string): Step {
-  return JSON.parse(localStorage.getItem(`step/${till}`) ?? "null") ?? { at: "counter" };
-}
-
-export function saveStep(till: string, step: Step): void {
-  localStorage.setItem(`step/${till}`, JSON.stringify(step));
-}
-
-/** Sends the request that a step stands for. Null if the step waits for the cashier instead. */
-export function carryOut(till: string, step: Step, catalog: () => TillScreen["catalog"]): Promise<Outcome> | null {
-  const orBackTo = (back: Step) => (error: Error): Outcome => [back, error.message];
+/** Asks for what a step stands for. Null if the step waits for the cashier instead. */
+export function carryOut(office: BoxOffice, step: Step, catalog: () => Catalog): Promise<Outcome> | null {
+  const orBackTo = (back: Step, conflict?: string) => (error: unknown): Outcome => [back, forStaff(error, conflict)];
   switch (step.at) {
+    case "holding":
+      return hold(office, step.choices, catalog).catch(orBackTo({ at: "counter", basket: step.choices }));
+    case "returning": {
+      const back: Step = { at: "counter", basket: step.choices };
+      return office.handBack().then((): Outcome => [back], orBackTo(back));
+    }
     case "selling":
-      return sell(till, step.basket, catalog).catch(orBackTo({ at: "counter", basket: step.basket }));
+      return sell(office, step.basket, catalog).catch(orBackTo({ at: "counter", basket: step.basket }));
     case "confirming":
-      return confirm(till, step.basket, step.reservation);
+      return confirm(office, step.basket, step.reservation).catch((error) => uncharge(step.basket, step.reservation.total, forStaff(error)));
+    case "reselling":
+      return resell(office, step.basket, step.total).catch((error) => uncharge(step.basket, step.total, forStaff(error)));
     case "cancelling":
-      return cancel(till, step.basket, step.reservation).catch(orBackTo({ at: "counter", basket: step.basket }));
+      return cancel(office, step.basket, step.reservation).catch(orBackTo({ at: "counter", basket: step.basket }));
     case "transferring":
-      return transfer(till, step.handover).catch(orBackTo({ at: "order", order: step.order }));
+      return transfer(office, step.handover).catch(orBackTo({ at: "order", order: step.order }));
     case "reversing":
-      return reverse(till, step).catch(orBackTo(step.back));
+      return reverse(office, step).catch(orBackTo(step.back, step.reversal.kind === "void" ? "That sale can no longer be voided. Refund it instead." : undefined));
     default:
       return null;
   }
 }
 
 /** Finds out whether the tickets have been used or passed on, before the cashier is asked to go ahead. */
-export async function askToReverse(till: string, reversal: Reversal, back: Step): Promise<Step> {
-  const { lines } = await ask(till, "order", { sale: reversal.sale });
-  const used = lines.some((line) => line.admits) ? await ask(till, "used", { sale: reversal.sale }).catch(() => null) : 0;
+export async function askToReverse({ afterSale }: BoxOffice, reversal: Reversal, back: Step): Promise<Step> {
+  const { sale, place } = reversal;
+  const isReversed = ({ places }: Order["lines"][number]): boolean => place === undefined || each(places).includes(place);
+  const lines = (await afterSale.order(sale)).lines.filter(isReversed);
+  const used = lines.some((line) => line.admits) ? await afterSale.used(sale, place).catch(() => null) : 0;
   const warning =
     used === null ? "This till cannot find out just now whether the tickets have been used."
     : used > 0 ? `${used === 1 ? "A ticket has" : `${used} tickets have`} already been used to get in.`
@@ -84,23 +84,28 @@ export async function askToReverse(till: string, reversal: Reversal, back: Step)
 }
 
 /** A transfer does not make a used ticket good again, so the cashier is asked first. */
-export async function askToTransfer(till: string, order: Order, handover: Handover): Promise<Step> {
-  const used = await ask(till, "used", { sale: handover.sale, place: handover.place }).catch(() => null);
+export async function askToTransfer({ afterSale }: BoxOffice, order: Order, handover: Handover): Promise<Step> {
+  const used = await afterSale.used(handover.sale, handover.place).catch(() => null);
   if (used === 0) return { at: "transferring", order, handover };
   const warning = used === null ? "This till cannot find out just now whether the ticket has been used." : "This ticket has already been used to get in.";
   return { at: "warning", order, handover, warning };
 }
 
-/** Cash is in the hand already. A card may be declined, so its basket is only reserved. */
-async function sell(till: string, basket: Basket, catalog: () => TillScreen["catalog"]): Promise<Outcome> {
-  const answer = await insist(till, basket.tender === "card" ? "reserve" : "sell", basket);
-  if (answer.outcome === "confirmed") return [{ at: "receipt", paid: { ...answer, basket } }];
-  if (answer.outcome === "reserved") return [{ at: "charging", basket, reservation: answer }];
-  return withoutRefusedLine(basket, answer, catalog());
+async function hold(office: BoxOffice, choices: Choices, catalog: () => Catalog): Promise<Outcome> {
+  const refused = await office.hold(choices);
+  return refused ? withoutRefusedLine("Not all is held.", choices, refused, catalog()) : [{ at: "counter" }];
 }
 
-function withoutRefusedLine(basket: Basket, { reason, index }: Refused, catalog: TillScreen["catalog"]): Outcome {
-  if (reason === "unavailable") return [{ at: "counter", basket }, "No sale. No answer in time. Please try again."];
+/** Cash is in the hand already. A card may be declined, so its basket is only reserved. */
+async function sell(office: BoxOffice, basket: Basket, catalog: () => Catalog): Promise<Outcome> {
+  const answer = await (basket.payment.by === "cash" ? office.sell(basket) : office.reserve(basket));
+  if (answer.outcome === "confirmed") return [{ at: "receipt", paid: { ...answer, basket } }];
+  if (answer.outcome === "reserved") return [{ at: "charging", basket, reservation: answer }];
+  return withoutRefusedLine("No sale.", basket, answer, catalog());
+}
+
+function withoutRefusedLine(headline: string, basket: Choices, { reason, index }: Refused, catalog: Catalog): Outcome {
+  if (reason === "unavailable") return [{ at: "counter", basket }, `${headline} No answer in time. Please try again.`];
   const seat = basket.seats[index];
   const item = Object.keys(basket.goods)[index - basket.seats.length];
   const seats = basket.seats.filter((other) => other !== seat);
@@ -108,36 +113,47 @@ function withoutRefusedLine(basket: Basket, { reason, index }: Refused, catalog:
   const what = seat ? `Seat ${seat}` : titleOf(catalog, item ?? "That");
   // The network may be back in a moment.
   const rest = reason === "offline" ? basket : { ...basket, seats, goods };
-  return [{ at: "counter", basket: rest }, `No sale. ${what} ${REFUSALS[reason] ?? `was refused: ${reason}.`}`];
+  return [{ at: "counter", basket: rest }, `${headline} ${what} ${REFUSALS[reason] ?? `was refused: ${reason}.`}`];
 }
 
-async function confirm(till: string, basket: Basket, { sale, total }: Reservation): Promise<Outcome> {
-  try {
-    return [{ at: "receipt", paid: { ...(await insist(till, "confirm", { sale })), basket } }];
-  } catch (error) {
-    const advice = `No sale. Reverse the charge of ${money(total)} on the card terminal.`;
-    return [{ at: "advising", advice, next: { at: "counter", basket } }, (error as Error).message];
-  }
+async function confirm(office: BoxOffice, basket: Basket, { sale, total }: Reservation): Promise<Outcome> {
+  const sold = await office.confirm(sale, basket.payment);
+  return [sold ? { at: "receipt", paid: { ...sold, basket } } : { at: "reselling", basket: { ...basket, id: `${basket.id}R` }, total }];
 }
 
-async function cancel(till: string, basket: Basket, { sale }: Reservation): Promise<Outcome> {
-  await insist(till, "cancel", { sale });
+/** A reservation ends with the page that made it. The customer has paid, so the till tries for the same basket at the same price. */
+async function resell(office: BoxOffice, basket: Basket, total: number): Promise<Outcome> {
+  const answer = await office.reserveOnceOnline(basket);
+  if (answer.outcome === "refused") return uncharge(basket, total, "That basket is no longer set aside, and cannot be had again.");
+  if (answer.total === total) return [{ at: "confirming", basket, reservation: answer }];
+  await office.cancel(answer.sale);
+  return uncharge(basket, total, "That basket is no longer set aside, and its price has changed.");
+}
+
+function uncharge(basket: Basket, total: number, reason: string): Outcome {
+  const cash = basket.payment.by === "split" ? `, and give back ${money(basket.payment.cash)}` : "";
+  const advice = `No sale. Reverse the charge of ${money(cardAmount(total, basket.payment))} on the card terminal${cash}.`;
+  return [{ at: "advising", advice, next: { at: "counter", basket } }, reason];
+}
+
+async function cancel(office: BoxOffice, basket: Basket, { sale }: Reservation): Promise<Outcome> {
+  await office.cancel(sale);
   return [{ at: "counter", basket }, "The card was declined, and nothing was sold. Try another, or cash."];
 }
 
-async function transfer(till: string, handover: Handover): Promise<Outcome> {
-  const { sale, codes } = await insist(till, "transfer", handover);
+async function transfer({ afterSale }: BoxOffice, handover: Handover): Promise<Outcome> {
+  const { sale, codes } = await afterSale.transfer(handover);
   return [{ at: "tickets", title: `Transferred to ${handover.name}. The old ticket is void.`, sale, codes }];
 }
 
 /** After a void the basket comes back, so that the cashier can correct it. */
-async function reverse(till: string, { reversal, id, back }: Step & { at: "reversing" }): Promise<Outcome> {
-  const { kind, sale, tender } = reversal;
-  const { total, isEarlier, isOffline } = await insist(till, kind, { id, sale, tender: tender ?? "" });
-  const advice = isEarlier
-    ? `This sale had already been refunded. Give back ${money(total)} only if nobody has.`
-    : `${kind === "void" ? "Voided" : "Refunded"}. Give back ${money(total)}.`;
-  if (kind !== "void" || back.at !== "receipt") return [{ at: "advising", advice, next: { at: "counter" } }];
+async function reverse({ afterSale }: BoxOffice, { reversal, back }: Step & { at: "reversing" }): Promise<Outcome> {
+  const { tenders, isOffline } = await afterSale.reverse(reversal);
+  const sums = tenders?.map(({ tender, amount }) => (tenders.length > 1 ? `${money(amount)} ${tender}` : money(amount))).join(" and ");
+  const advice = tenders
+    ? `${reversal.kind === "void" ? "Voided" : "Refunded"}. Give back ${sums}.`
+    : `This had already been refunded. Give back ${money(reversal.total)} only if nobody has.`;
+  if (reversal.kind !== "void" || back.at !== "receipt") return [{ at: "advising", advice, next: reversal.place === undefined ? { at: "counter" } : back }];
   const { basket } = back.paid;
   const seats = isOffline ? [] : basket.seats;
   const notice = seats.length < basket.seats.length ? `${basket.seats.join(", ")} can be sold again once this till is online.` : "";

@@ -1,16 +1,22 @@
 /** A till's screen: its tabs, and what it shows at each of [its steps](./till-steps.ts). */
 
-import { type TemplateResult, html, nothing, svg } from "lit-html";
-import type { Code, Order } from "seamline";
-import { encode } from "uqr";
-import type { Basket, TillScreen } from "../screens.js";
-import { type Choices, Counter } from "./counter.js";
-import { Taps, ask, frame, money, redraw, requestId, titleOf } from "./handheld.js";
+import { type TemplateResult, html, nothing } from "lit-html";
+import type { Code, Order } from "seamline/browser";
+import type { BoxOffice } from "../handheld/till.js";
+import { idOf } from "../places.js";
+import type { Catalog, Choices, Drawers, Payment, Reversal, Tender, TillScreen } from "../screens.js";
+import { Counter } from "./counter.js";
+import { Taps, clockTime, forStaff, frame, money, redraw, requestId, titleOf } from "./handheld.js";
 import { type OrderActions, OrdersPage } from "./orders.js";
+import { PaymentPage, cardAmount, describePayment } from "./payment.js";
+import { qrCode } from "./qr.js";
+import { joinQueue } from "./queue.js";
+import type { SavedStep } from "./saved-step.js";
 import { takings } from "./takings.js";
-import { type Paid, type Reversal, type Step, askToReverse, askToTransfer, carryOut, saveStep, savedStep } from "./till-steps.js";
+import { type Paid, type Step, askToReverse, askToTransfer, carryOut } from "./till-steps.js";
 
 const TABS = ["Sell", "Orders", "Takings"] as const;
+const TAKEOVER_WAIT_MS = 3000;
 
 export class TillPage {
   #tab: (typeof TABS)[number] = "Sell";
@@ -18,18 +24,33 @@ export class TillPage {
   #step: Step;
   #screen: TillScreen | undefined;
   readonly #taps = new Taps(() => (this.#notice = ""));
-  readonly #counter = new Counter(this.#taps, (basket) => this.#go({ at: "selling", basket }), (choices) => this.#choose(choices));
+  #drawers: Drawers | undefined;
+  #isCounting = false;
+  readonly #counter = new Counter(this.#taps, {
+    change: (basket) => this.#save({ at: "counter", basket }),
+    pay: (choices, by) => this.#pay(choices, { by, tip: 0 }),
+    tender: (choices, total) => this.#go({ at: "tendering", choices, total }),
+    hold: (choices) => this.#go({ at: "holding", choices }),
+    handBack: () => this.#go({ at: "returning", choices: this.#counter.choices }),
+  });
+  readonly #payment = new PaymentPage(this.#taps);
   readonly #orders: OrdersPage;
+  /** Resolves once the step is on disk. */
+  #saving = Promise.resolve();
 
-  constructor(private readonly id: string) {
-    this.#orders = new OrdersPage(id, this.#taps);
-    this.#step = savedStep(id);
+  constructor(
+    private readonly office: BoxOffice,
+    private readonly saved: SavedStep,
+  ) {
+    this.#orders = new OrdersPage(office.afterSale, this.#taps);
+    this.#step = saved.step;
     this.#go(this.#step);
     addEventListener("storage", () => this.#catchUp());
-    addEventListener("pageshow", ({ persisted }) => {
-      // The page that was left may have been in the middle of a request.
-      if (persisted && this.#catchUp()) this.#go(this.#step);
+    // A page that is leaving may get no time to hand back.
+    addEventListener("beforeunload", (event) => {
+      if (this.#screen?.held || this.#step.at === "charging") event.preventDefault();
     });
+    addEventListener("pageshow", () => this.#catchUp());
   }
 
   draw(screen: TillScreen): TemplateResult {
@@ -38,14 +59,27 @@ export class TillPage {
     const tab = (name: (typeof TABS)[number]) => {
       const choose = this.#taps.handler(() => {
         this.#tab = name;
+        this.#drawers = undefined;
         if (name === "Orders") void this.#orders.search();
+        void this.count();
       });
       // A customer is seen through to the end before another's order is opened.
       const isBusy = name === "Orders" && this.#tab !== name && this.#step.at !== "counter";
       return html`<button role="tab" aria-selected=${this.#tab === name} ?disabled=${isBusy} @click=${choose}>${name}</button>`;
     };
-    const body = this.#tab === "Takings" ? takings(screen) : html`<div class="body">${this.#serving(screen)}</div>`;
-    return frame(screen, `Till · ${screen.cashier}`, html`${body}<nav role="tablist">${TABS.map(tab)}</nav>`);
+    const counted = this.#drawers ? takings(this.#drawers) : html`<div class="body"><p class="prompt">Counting.</p></div>`;
+    const body = this.#tab === "Takings" ? counted : html`<div class="body">${this.#serving(screen)}</div>`;
+    return frame(this.office.handheld, screen, `Till · ${this.office.cashier}`, html`${body}<nav role="tablist">${TABS.map(tab)}</nav>`);
+  }
+
+  /** Adds the takings up, if they are on show. */
+  async count(): Promise<void> {
+    if (this.#tab !== "Takings" || this.#isCounting) return;
+    this.#isCounting = true;
+    const drawers = await this.office.drawers().catch(() => this.#drawers);
+    this.#isCounting = false;
+    this.#drawers = this.#tab === "Takings" ? drawers : undefined;
+    redraw();
   }
 
   #serving(screen: TillScreen): unknown {
@@ -56,13 +90,11 @@ export class TillPage {
       case "counter":
         if (screen.trouble?.isBarred) return nothing;
         if (this.#tab === "Sell") return this.#counter.draw(screen, notice);
-        return [notice, this.#orders.drawList(screen.catalog, (sale) => this.#goLater(ask(this.id, "order", { sale }).then((order) => ({ at: "order", order }))))];
+        return [notice, this.#orders.drawList(screen.catalog, (sale) => this.#goLater(this.office.afterSale.order(sale).then((order) => ({ at: "order", order }))))];
+      case "tendering":
+        return this.#payment.draw(step.total, (payment) => this.#pay(step.choices, payment), () => this.#go({ at: "counter", basket: step.choices }));
       case "charging":
-        return html`<p class="prompt">Charge ${money(step.reservation.total)} to the card
-            <small>Set aside until ${new Date(step.reservation.expires_ms).toLocaleTimeString("en-GB", { timeStyle: "short" })}</small></p>
-          ${Date.now() > step.reservation.expires_ms ? html`<p class="notice" role="alert">That time is over. Do not charge the card.</p>` : nothing}
-          <h3>What does the card terminal say?</h3>
-          <div class="pair">${goTo("Declined", { ...step, at: "cancelling" })}${goTo("Approved", { ...step, at: "confirming" }, "primary")}</div>`;
+        return this.#charge(step);
       case "receipt":
         return this.#receipt(step.paid, screen.catalog, notice);
       case "order":
@@ -70,7 +102,7 @@ export class TillPage {
       case "tickets":
         return html`<p class="confirmed">${step.title}</p>
           <div class="tickets">${tickets(step.sale, step.codes, screen.catalog)}</div>
-          <div class="pair">${this.#taps.button("Print", () => printOnly(this.id))}${goTo("Next", { at: "counter" }, "primary")}</div>`;
+          <div class="pair">${this.#taps.button("Print", () => print())}${goTo("Next", { at: "counter" }, "primary")}</div>`;
       case "warning":
         return html`<p class="prompt" role="alert">${step.warning}</p>
           <div class="pair">${goTo("Keep it", { at: "order", order: step.order })}${goTo("Transfer anyway", { at: "transferring", order: step.order, handover: step.handover }, "primary")}</div>`;
@@ -79,13 +111,30 @@ export class TillPage {
       case "advising":
         return html`<p class="prompt" role="alert">${step.advice}</p>${notice}<div class="pair">${goTo("Next", step.next, "primary")}</div>`;
       default:
-        return html`<p class="prompt">One moment. Do not ring it up again.</p>`;
+        return html`<p class="prompt">One moment. Do not ring it up again.
+          ${screen.isOnline ? nothing : html`<small>This may have to wait for the network. Keep this page open.</small>`}</p>`;
     }
   }
 
-  #receipt({ sale, total, lines, codes, codes_error, basket: { tender } }: Paid, catalog: TillScreen["catalog"], notice: unknown): TemplateResult {
-    const reverse = (kind: Reversal["kind"]) => () => this.#askToReverse({ kind, sale, total, tender });
-    return html`<p class="confirmed">Confirmed · ${money(total)} ${tender}</p>
+  #pay(choices: Choices, payment: Payment): void {
+    this.#go({ at: "selling", basket: { ...choices, id: requestId(), payment } });
+  }
+
+  #charge(step: Step & { at: "charging" | "confirming" | "cancelling" }): TemplateResult {
+    const [{ total, expires_ms }, { payment }] = [step.reservation, step.basket];
+    const answer = (label: string, at: "confirming" | "cancelling", style = "") => this.#taps.button(label, () => this.#go({ ...step, at }), style);
+    return html`<p class="prompt">Charge <strong>${money(cardAmount(total, payment))}</strong> to the card
+        ${payment.by === "split" ? html`<span>and take ${money(payment.cash)} in cash</span>` : nothing}
+        <small>Set aside until ${clockTime(expires_ms)}</small></p>
+      ${Date.now() > expires_ms ? html`<p class="notice" role="alert">That time is over. Do not charge the card.</p>` : nothing}
+      <h3>What does the card terminal say?</h3>
+      <div class="pair">${answer("Declined", "cancelling")}${answer("Approved", "confirming", "primary")}</div>`;
+  }
+
+  #receipt({ sale, total, lines, codes, codes_error, basket: { payment } }: Paid, catalog: Catalog, notice: unknown): TemplateResult {
+    const tender = payment.by === "split" ? null : payment.by;
+    const reverse = (kind: Reversal["kind"]) => () => this.#askToReverse({ kind, sale, what: "", total: total + (kind === "void" ? payment.tip : 0), tender });
+    return html`<p class="confirmed">Confirmed · ${describePayment(total, payment)}</p>
       ${lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${titleOf(catalog, line.item)}</p>`))}
       <div class="tickets">
         ${tickets(sale, codes ?? [], catalog)}
@@ -95,47 +144,49 @@ export class TillPage {
       <div class="pair">
         ${this.#taps.button("Void", reverse("void"))}
         ${this.#taps.button("Refund", reverse("refund"))}
-        ${this.#taps.button("Print", () => printOnly(this.id))}
+        ${this.#taps.button("Print", () => print())}
         ${this.#taps.button("Next", () => this.#go({ at: "counter" }), "primary")}
       </div>`;
   }
 
   #question({ reversal, warning, back }: Step & { at: "asking" }): TemplateResult {
-    const { kind, total, tender } = reversal;
-    const agree = (label: string, tender: Basket["tender"]) =>
-      this.#taps.button(label, () => this.#go({ at: "reversing", reversal: { ...reversal, tender }, id: requestId(), back }), "primary");
-    return html`<p class="prompt">${kind === "void" ? "Void" : "Refund"} ${money(total)}${tender && ` ${tender}`}?</p>
+    const { kind, what, total, tender } = reversal;
+    const agree = (label: string, tender: Tender | null) =>
+      this.#taps.button(label, () => this.#go({ at: "reversing", reversal: { ...reversal, tender }, back }), "primary");
+    return html`<p class="prompt">${kind === "void" ? "Void" : "Refund"} ${money(total)}${tender && ` ${tender}`}?<small>${what}</small></p>
       ${warning ? html`<p class="notice" role="alert">${warning}</p>` : nothing}
       <div class="pair">
         ${this.#taps.button("Keep the sale", () => this.#go(back))}
-        ${tender ? agree(`Yes, ${kind}`, tender) : [agree("In cash", "cash"), agree("To card", "card")]}
+        ${tender || kind === "void" ? agree(`Yes, ${kind}`, tender) : [agree("In cash", "cash"), agree("To card", "card")]}
       </div>`;
   }
 
   #actionsOn(order: Order): OrderActions {
     return {
-      reprint: (ticket) => this.#goLater(ask(this.id, "reprint", ticket).then((printed) => ({ at: "tickets", title: "A copy", ...printed }))),
+      reprint: (ticket) => this.#goLater(this.office.afterSale.reprint(ticket).then((printed) => ({ at: "tickets", title: "A copy", ...printed }))),
       transfer: (ticket, name) => {
-        if (name) void this.#goLater(askToTransfer(this.id, order, { ...ticket, id: requestId(), name }));
+        if (name) void this.#goLater(askToTransfer(this.office, order, { ...ticket, id: requestId(), name }));
         else this.#notice = "Type the new holder's name first.";
       },
-      refund: (total) => this.#askToReverse({ kind: "refund", sale: order.sale, total, tender: null }),
+      refund: (part) => this.#askToReverse({ ...part, kind: "refund", sale: order.sale, tender: null }),
       close: () => this.#go({ at: "counter" }),
     };
   }
 
   #askToReverse(reversal: Reversal): Promise<void> {
-    return this.#goLater(askToReverse(this.id, reversal, this.#step));
+    return this.#goLater(askToReverse(this.office, reversal, this.#step));
   }
 
   /** Shows the saved step if another tab, or a page before the browser's Back, has moved on. Returns whether one has. */
   #catchUp(): boolean {
-    const saved = savedStep(this.id);
+    const saved = this.saved.step;
     if (isSame(saved, this.#step)) return false;
     this.#step = saved;
     this.#notice = "";
     this.#counter.fill(saved.at === "counter" ? saved.basket : undefined);
     this.#taps.guard.raise();
+    // That tab may be closed before it has the answer.
+    setTimeout(() => this.#step === saved && this.#carryOut(saved), TAKEOVER_WAIT_MS);
     redraw();
     return true;
   }
@@ -143,15 +194,13 @@ export class TillPage {
   /** Every change passes here, so nothing that was chosen on a stale screen takes effect. Returns whether this one has. */
   #save(step: Step): boolean {
     if (this.#catchUp()) return false;
-    if (step.at === "selling") this.#counter.fill();
+    if (step.at === "selling" || step.at === "holding") this.#counter.fill();
+    if (step.at === "tendering") this.#payment.clear();
+    if (step.at === "receipt" || step.at === "tickets") joinQueue(step.at === "receipt" ? step.paid : step);
     if (step.at === "counter" && step.basket) this.#counter.fill(step.basket);
     this.#step = step.at === "counter" ? { ...step, basket: this.#counter.choices } : step;
-    saveStep(this.id, this.#step);
+    this.#saving = this.saved.save(this.#step);
     return true;
-  }
-
-  #choose(basket: Choices): void {
-    this.#save({ at: "counter", basket });
   }
 
   #go(step: Step, notice = ""): void {
@@ -160,18 +209,25 @@ export class TillPage {
     this.#taps.guard.raise();
     if (step.at === "counter" && this.#tab === "Orders") void this.#orders.search();
     void this.#reloadOrder();
-    void carryOut(this.id, step, () => this.#screen?.catalog ?? {})?.then((outcome) => {
-      // Another page may have had the same answer, and seen the customer through.
-      if (isSame(this.#step, step)) this.#go(...outcome);
-    });
+    void this.#carryOut(step);
     redraw();
+  }
+
+  async #carryOut(step: Step): Promise<void> {
+    await this.#saving;
+    const outcome = await carryOut(this.office, step, () => this.#screen?.catalog ?? {});
+    if (!outcome) return;
+    // A receipt must not appear under a banner that still says that all is sent.
+    await this.office.handheld.onChange();
+    // Another page may have had the same answer, and seen the customer through.
+    if (isSame(this.#step, step)) this.#go(...outcome);
   }
 
   /** Another till may have refunded or transferred the order that is open. */
   async #reloadOrder(): Promise<void> {
     const before = this.#step;
     if (before.at !== "order") return;
-    const order = await ask(this.id, "order", { sale: before.order.sale }).catch(() => before.order);
+    const order = await this.office.afterSale.order(before.order.sale).catch(() => before.order);
     if (this.#step === before && !isSame(before, { at: "order", order })) this.#go({ at: "order", order });
   }
 
@@ -182,7 +238,7 @@ export class TillPage {
       const step = await next;
       if (this.#step === before) this.#go(step);
     } catch (error) {
-      if (this.#step === before) this.#notice = (error as Error).message;
+      if (this.#step === before) this.#notice = forStaff(error);
       redraw();
     }
   }
@@ -192,23 +248,16 @@ function isSame(one: Step, other: Step): boolean {
   return JSON.stringify(one) === JSON.stringify(other);
 }
 
-function printOnly(till: string): void {
-  for (const handheld of document.querySelectorAll<HTMLElement>(".handheld")) handheld.toggleAttribute("data-unprinted", handheld.id !== till);
-  print();
-}
-
 /** A phone has room for one, so each says how many there are. */
-function tickets(sale: string, codes: Code[], catalog: TillScreen["catalog"]): TemplateResult[] {
+function tickets(sale: string, codes: Code[], catalog: Catalog): TemplateResult[] {
   return codes.map((code, index) => ticket(sale, code, titleOf(catalog, code.item), codes.length > 1 ? ` · ${index + 1} of ${codes.length}` : ""));
 }
 
 function ticket(sale: string, { code, seat, days }: Code, title: string, ordinal: string): TemplateResult {
-  const { data, size } = encode(code, { ecc: "M", border: 4 });
-  const path = data.flatMap((row, y) => row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : ""))).join("");
   return html`<article class="ticket">
     <div><small>Brightwater · ${days.join(", ")}${ordinal}</small><b>${title}</b></div>
     <strong>${seat ?? "Admit 1"}</strong>
-    <svg role="img" aria-label="QR code" viewBox="0 0 ${size} ${size}" shape-rendering="crispEdges">${svg`<path d=${path} />`}</svg>
-    <code>${sale}</code>
+    ${qrCode(code, "M")}
+    <code>${idOf(sale)}</code>
   </article>`;
 }

@@ -1,11 +1,13 @@
 /** A page's way to whichever worker owns a device, through every change of owner. See `protocol.ts`. */
 
 import { SeamlineError } from "../errors.js";
-import { type Call, type Kept, type Port, SILENCE_MAX_MS, type Task, type ToPage, type ToWorker, endOf, hold, names, unpackError } from "./protocol.js";
+import { type Call, type Kept, type Port, SILENCE_MAX_MS, type Task, type ToPage, type ToWorker, endOf, hold, names, spin, unpackError } from "./protocol.js";
 
 const PINGS_MAX = 10;
 const FINISH_MAX_MS = 3000;
 const RESTART_DELAY_MAX_MS = 5000;
+/** How long a page that is leaving waits for its worker to close the device. */
+const LEAVING_MS = 150;
 
 export interface Answer {
   value?: unknown;
@@ -25,7 +27,7 @@ export class Run {
     readonly id: string,
     readonly fields: Record<string, unknown>,
     private readonly port: Port,
-    private readonly isOfAnotherTab: boolean,
+    readonly isOfAnotherTab: boolean,
   ) {
     if (isOfAnotherTab) this.#pinger = setInterval(() => this.#ping(), SILENCE_MAX_MS / PINGS_MAX);
   }
@@ -86,7 +88,7 @@ export class Connection {
   #run: Run | undefined;
   readonly #waiting: { resolve(run: Run): void; reject(error: Error): void }[] = [];
   #worker: Promise<unknown> = Promise.resolve();
-  #stopWorker = (): void => {};
+  #stopWorker: (keepsStill?: boolean) => void = () => {};
   #crashes = 0;
   readonly #page = crypto.randomUUID();
   readonly #tabs: BroadcastChannel;
@@ -110,8 +112,7 @@ export class Connection {
       this.#tabs.onmessage = ({ data }: MessageEvent<ToPage>) => data.type === "opened" && hello();
       hello();
     });
-    // This is the run's last chance to hand back its rights. A page that the browser has kept may come back.
-    addEventListener("pagehide", () => this.#stopWorker(), { signal });
+    addEventListener("pagehide", () => this.#leave(), { signal });
     this.#startWorker();
   }
 
@@ -142,6 +143,17 @@ export class Connection {
       this.#tabs.close();
       this.#channel.close();
     })());
+  }
+
+  /**
+   * This is the run's last chance to hand back its rights. The browser ends the worker once this returns, and nothing that the
+   * worker says can be heard before then. A page that the browser has kept may come back.
+   */
+  #leave(): void {
+    // Firefox 153 crashes the tab if it ends a worker that has a WebSocket and is using a file.
+    if (navigator.userAgent.includes("Firefox/")) return this.#stopWorker(true);
+    this.#stopWorker();
+    if (this.#run && !this.#run.isOfAnotherTab) spin(LEAVING_MS);
   }
 
   #fail(error: Error): void {
@@ -191,8 +203,8 @@ export function startWorker(
   makeWorker: () => Worker,
   start: { task: Task; name: string; options: object | undefined; page?: string },
   receive: (message: ToPage, port: Port) => void = () => {},
-): { ended: Promise<unknown>; stop(): void } {
-  let stop = (): void => {};
+): { ended: Promise<unknown>; stop(keepsStill?: boolean): void } {
+  let stop: (keepsStill: boolean) => void = () => {};
   const ended = new Promise((resolve, reject) => {
     const worker = makeWorker();
     const end = (error?: Error, value?: unknown): void => {
@@ -200,19 +212,19 @@ export function startWorker(
       if (error) reject(error);
       else resolve(value);
     };
-    stop = end;
+    stop = () => end();
     worker.onerror = (event) => end(new SeamlineError("failed", `the device's worker did not start: ${event.message ?? "its script could not be loaded"}`));
     worker.addEventListener("message", ({ data }: MessageEvent<ToPage>) => {
       if (data?.type === "started") {
         worker.onerror = null;
-        stop = () => worker.postMessage({ type: "stop" } satisfies ToWorker);
+        stop = (keepsStill) => worker.postMessage({ type: "stop", keepsStill } satisfies ToWorker);
         worker.postMessage({ type: "start", ...start } satisfies ToWorker);
       } else if (data?.type === "ended") end(data.failure && unpackError(data.failure), data.value);
       else if (data?.type === "crashed") end(new SeamlineError("failed", `a bug has ended the device's worker: ${data.reason}`));
       else if (data?.type) receive(data, worker);
     });
   });
-  return { ended, stop: () => stop() };
+  return { ended, stop: (keepsStill = false) => stop(keepsStill) };
 }
 
 function cutOff(why: string): SeamlineError {

@@ -52,7 +52,7 @@ export type Task = "open" | "moveTo" | "salvage";
 
 export type ToWorker =
   | { type: "start"; task: Task; name: string; options: object | undefined; page?: string }
-  | { type: "stop" }
+  | { type: "stop"; keepsStill: boolean }
   | { type: "hello"; page: string }
   | { type: "ping" }
   | ({ type: "call"; run: string; id: number; keepAs: number; expires_ms?: number } & Call)
@@ -116,4 +116,9 @@ export async function endOf(id: string, signal?: AbortSignal): Promise<void> {
 
 function mapValues(object: object, map: (value: unknown) => unknown): object {
   return Object.fromEntries(Object.entries(object).map(([name, value]) => [name, map(value)]));
+}
+
+/** Keeps this thread from doing anything else. */
+export function spin(duration_ms: number): void {
+  for (const until = performance.now() + duration_ms; performance.now() < until; );
 }

@@ -3,9 +3,12 @@
 import { Device } from "../device.js";
 import type { AnyRows } from "../rows.js";
 import { whenCrashed } from "./module.js";
-import { type ToPage, type ToWorker, endOf, hold, names, packError } from "./protocol.js";
+import { type ToPage, type ToWorker, endOf, hold, names, packError, spin } from "./protocol.js";
 import { type Procedures, Session } from "./session.js";
 import { inUse } from "./storage.js";
+
+/** By then a page that was leaving has ended its worker, or has been kept. */
+const STILL_MS = 3000;
 
 type Start = ToWorker & { type: "start" };
 
@@ -15,7 +18,7 @@ type Start = ToWorker & { type: "start" };
  */
 export function serve<Rows = AnyRows>(procedures: Procedures<Rows> = {}): void {
   whenCrashed((reason) => tell({ type: "crashed", reason }));
-  const stopped = heard("stop");
+  const stopped = heard("stop").then(({ keepsStill }) => keepsStill && spin(STILL_MS));
   heard("start")
     .then((start) => (start.task === "open" ? own(start, procedures, stopped) : runErrand(start)))
     .then(

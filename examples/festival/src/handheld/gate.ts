@@ -1,29 +1,42 @@
 /** An entrance. It judges a code by its signature and by what its own device has heard, so it needs no network. */
 
-import { Gate, type Ticket } from "seamline";
+import { Gate, type Ticket } from "seamline/browser";
 import { each } from "../places.js";
 import { DAY } from "../programme.js";
 import type { GateScreen, Judged } from "../screens.js";
 import type { Handheld } from "./handheld.js";
 
 export class Entrance {
+  #list: Pick<GateScreen, "admitted" | "flagged"> = { admitted: 0, flagged: [] };
+
   private constructor(
     readonly handheld: Handheld,
     private readonly gate: Gate,
   ) {}
 
   static async open(handheld: Handheld): Promise<Entrance> {
-    return new Entrance(handheld, await Gate.open(handheld.device, DAY));
+    const entrance = new Entrance(handheld, await Gate.open(handheld.device, DAY));
+    void handheld.keepUp("follow the list", () => entrance.#follow());
+    return entrance;
   }
 
-  scan({ id, code }: { id: string; code: string }): Promise<Judged> {
-    return this.gate.scan(code, { scan: id });
+  /** A scan that is repeated under its id gets the first verdict. */
+  scan(id: string, code: string): Promise<Judged> {
+    return this.handheld.insist(() => this.gate.scan(code, { scan: id }));
   }
 
   async screen(): Promise<GateScreen> {
-    const tickets = (await this.gate.tickets()).filter((ticket) => "scans" in ticket);
-    const admitted = tickets.reduce((sum, ticket) => sum + each(ticket.inside).length, 0);
-    return { ...this.handheld.screen(), admitted, flagged: tickets.flatMap(flags) };
+    return { ...(await this.handheld.screen()), ...this.#list };
+  }
+
+  async #follow(): Promise<void> {
+    const news = await this.gate.follow();
+    while (!(await news.next()).done) {
+      const tickets = (await this.gate.tickets()).filter((ticket) => "scans" in ticket);
+      const admitted = tickets.reduce((sum, ticket) => sum + each(ticket.inside).length, 0);
+      this.#list = { admitted, flagged: tickets.flatMap(flags) };
+      this.handheld.onChange();
+    }
   }
 }
 
