@@ -1,8 +1,8 @@
-"""SQL tables on a full disk."""
+"""SQL tables on a full disk, and beside an older release."""
 
 from pytest import mark
 
-from cases.rig import Cluster, expect
+from cases.rig import NEW, V35, Cluster, expect
 from cases.rig.disks import full, noise, small_disk
 
 COUNT = "SELECT count(*) FROM notes"
@@ -23,3 +23,19 @@ def test_tables_give_their_room_to_the_devices_edits_and_come_back() -> None:
         answer = van.attempt("sql", sql=COUNT)
         expect(answer.get("rows") == [[2520]] or "the disk is full" in answer["error"]["message"], str(answer))
     expect(van.ask("sql", sql=COUNT)["rows"] == [[2520]], "the tables lack rows")
+
+
+def test_tables_have_what_an_older_release_did_in_between_and_page_through_its_orders() -> None:
+    till = Cluster.at_format_35().device("member")
+    till.ask("declare_books", days=["fri"])
+    till.sell_beers(range(3))
+    assert len(till.ask("orders")["orders"]) == 3
+    till.close().binary = V35
+    till.open().sell_beers(range(3, 8))
+    till.close().binary = NEW
+    pages = [till.open().ask("orders", limit=2)]
+    while pages[-1]["next"]:
+        pages.append(till.ask("orders", limit=2, after=pages[-1]["next"]))
+    orders = [order for page in pages for order in page["orders"]]
+    expect(len({order["sale"] for order in orders}) == 8, str(orders))
+    expect([order["time_ms"] is None for order in orders] == [False] * 3 + [True] * 5, str(orders))
