@@ -155,6 +155,7 @@
 - [When every machine is slow](slow-everywhere.md)
 - ["Sold out" by a lease that can be ended](sold-out-by-a-lease.md)
 - [Sparing far servers](sparing-far-servers.md)
+- [SQL on the device](sql-on-the-device.md)
 - [One standing for a sale, which may be in doubt](standing-of-a-sale.md)
 - [A starved leader hands over](starved-leaders.md)
 - [Stock scopes](stock-scopes.md)
