@@ -36,8 +36,20 @@ The steps are versions of one root row, which the servers write, so the command 
 
 A list must not be wrong in either direction. A till revoked long ago must not be waited for, and one revoked in the outage must. So each server keeps one root row with the revocations and the count of enrolments that it knows, and the roll goes by the lost servers' last rows.
 
+## On real processes
+
+One run, on a crowded machine, so the times are rough. Twelve servers lost the region of a site and of the stock scope that kept 20,000 dealt items. Four tills had 2,000 sales that only the region had, and 20,000 parked.
+
+| after the command began | |
+| --- | --- |
+| both seams had leaders | 6.5 s |
+| all 1,340,000 units were frozen | under 21 s |
+| the four tills were synced, with all 22,000 sales in the books | 34 s |
+| the longest that a sale and `sync` took at another site | 1.3 s |
+
 ## Wrong guesses
 
+- That a till which calls is heard within seconds. In that run three were still parking their outboxes again after 20 s, and were listed as not having called. The list now tells the two apart.
 - That parking a group twice is a waste. A run that was parked before its till started over does not know that an earlier run is to come, so the late copy replaces it.
 - That seeds would soon catch a missing freeze. Four fail points took 70 to 185 seeds and one survived 300, since a double sale needs the seller to stay away. Each now has a scene.
 

@@ -70,8 +70,8 @@ pub enum RollStage {
 /// The last group that a device had offered to a host, once it has delivered all. Or why its word is not enough.
 pub type Reply = std::result::Result<Option<OwnGroup>, Absence>;
 
-/// Why a device is waited for. Each message is its variant's documentation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+/// Why a device is waited for. Of several reasons the first counts. Each message is its variant's documentation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 pub enum Absence {
     #[error("It has not called.")]
     Silent,
@@ -89,6 +89,8 @@ pub enum Absence {
         "Its app is of an earlier release, which cannot say whether it has delivered all. Update the app."
     )]
     OldLibrary,
+    #[error("It has called, and has yet to deliver all its edits.")]
+    Delivering,
 }
 
 /// What a server last knew of the devices. If its region is lost, the roll goes by that.
@@ -196,7 +198,7 @@ impl LostRegion {
     /// One copy of a device that has delivered all is enough.
     pub fn reply(&self, device: DeviceId, current: &Current) -> Result<Reply> {
         let row = current.state.row(current.topology.root, &self.key_of_reply(device, current))?;
-        Ok(values(&row).min_by_key(Reply::is_err).unwrap_or(Err(Absence::Silent)))
+        Ok(values(&row).min_by_key(|reply: &Reply| reply.err()).unwrap_or(Err(Absence::Silent)))
     }
 
     /// Each device of a home that may have done what others saw in the region's last moments, with its reply.

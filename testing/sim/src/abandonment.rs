@@ -231,9 +231,10 @@ fn end_the_roll_call(world: &mut World) -> Verdict {
         let mut is_hopeless = !absent.is_empty();
         for &(device, absence) in &absent {
             let handheld = &world.handhelds[device];
-            let may_be_true = absence == Absence::Silent || handheld.memory.was_restored;
+            let may_come = matches!(absence, Absence::Silent | Absence::Delivering);
+            let may_be_true = may_come || handheld.memory.was_restored;
             Rule::Alarm.require(may_be_true, || format!("device {device} is waited for as {absence:?}"))?;
-            is_hopeless &= handheld.is_gone || absence != Absence::Silent;
+            is_hopeless &= handheld.is_gone || !may_come;
         }
         if is_hopeless {
             return give_the_flag(world);

@@ -162,6 +162,7 @@ impl Sessions {
             session.attendance.asked_for = region.number();
             if session.link.agreed >= Format::V36 {
                 self.outbox.tell_device(id, ToDevice::RollCall);
+                self.note_reply(id, Err(Absence::Delivering), current)?;
             } else {
                 self.note_reply(id, Err(Absence::OldLibrary), current)?;
             }

@@ -63,6 +63,9 @@ pub(crate) fn a_till_that_is_heard_has_parked_all_that_its_region_lost() -> Verd
     require_absent(&mut world, &[(TILL, Absence::Silent)])?;
     sell(&mut world, 30..3000, 2000)?;
     go_online(&mut world);
+    catch_moment(&mut world, "the till is known to be at work", |world| {
+        absent(world).iter().all(|&(_, absence)| absence == Absence::Delivering)
+    })?;
     catch_moment(&mut world, "the till is heard", |world| absent(world).is_empty())?;
     world.wipe_device(TILL, FOR_GOOD);
     finish_changes(&mut world)?;
@@ -149,9 +152,12 @@ pub(crate) fn a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_
         world.enrol_all()?;
         world.take_offline(OTHER, FOR_GOOD);
         cut_off(&mut world);
-        sell(&mut world, 0..1000, 20)?;
+        sell(&mut world, 0..8000, 20)?;
         edit(&mut world, TILL)?;
-        world.run_for(ms(5000))?;
+        catch_moment(&mut world, "the outbox is empty", |world| {
+            world.handhelds[TILL].status(world.now).is_some_and(|it| it.is_synced() && it.outbox_groups == 0)
+        })?;
+        world.run_for(ms(1000))?;
         lose_the_region(&mut world, FIRST);
         for _ in 0..2 {
             world.stop_device(TILL, ms(0));

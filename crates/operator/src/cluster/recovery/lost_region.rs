@@ -19,6 +19,8 @@ use crate::terminal::printable;
 
 /// For a till to call again, be told to start over, and deliver.
 const CALLING_TIME: Duration = Duration::from_secs(20);
+/// For those that have called by then to bring all their edits again.
+const DELIVERY_TIME: Duration = Duration::from_secs(45);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const STILL_WAITING: &str = "those devices are still waited for. Until they have called, each device that saw the region's last moments gets receipts, and \
     is shown nothing. The wait ends by itself, and running this again shows how it stands. To stop waiting, add --accept-selling-twice";
@@ -97,7 +99,10 @@ async fn call_the_roll(
             return Ok(None);
         } else if began_at.elapsed() >= CALLING_TIME {
             let absent = absent(operator, &lost).await?;
-            if is_accepted || !absent.is_empty() {
+            let is_delivering = |(_, absence): &(_, Absence)| *absence == Absence::Delivering;
+            if absent.iter().any(is_delivering) && began_at.elapsed() < DELIVERY_TIME {
+                sleep(LOOK_INTERVAL).await;
+            } else if is_accepted || !absent.is_empty() {
                 return Ok(Some(absent));
             } else if !std::mem::replace(&mut has_explained, true) {
                 say!(
