@@ -51,6 +51,7 @@ One run, on a crowded machine, so the times are rough. Twelve servers lost the r
 
 - That a till which calls is heard within seconds. In that run three were still parking their outboxes again after 20 s, and were listed as not having called. The list now tells the two apart.
 - That parking a group twice is a waste. A run that was parked before its till started over does not know that an earlier run is to come, so the late copy replaces it.
+- That a till's earlier runs count as saved when it opens. They do only after its first sync, so a restarted till named too early a group, and the pause could end too soon. A fail point that survived its scene showed that.
 - That seeds would soon catch a missing freeze. Four fail points took 70 to 185 seeds and one survived 300, since a double sale needs the seller to stay away. Each now has a scene.
 
 ## Limits
