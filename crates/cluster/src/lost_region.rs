@@ -77,7 +77,9 @@ pub enum Absence {
     Silent,
     #[error("It no longer has some of its edits that only the region had.")]
     Gap,
-    #[error("Its files were put back or salvaged, so it may have lost edits that only the region had.")]
+    #[error(
+        "Its files were put back or salvaged, or are a browser's, so a copy may have edits that only the region had."
+    )]
     PutBack,
     #[error(
         "It is, or has heard of, a device that enrolled in the region's last moments. No list can name those."

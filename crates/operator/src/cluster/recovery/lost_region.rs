@@ -22,8 +22,11 @@ const CALLING_TIME: Duration = Duration::from_secs(20);
 /// For those that have called by then to bring all their edits again.
 const DELIVERY_TIME: Duration = Duration::from_secs(45);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
-const STILL_WAITING: &str = "those devices are still waited for. Until they have called, each device that saw the region's last moments gets receipts, and \
-    is shown nothing. The wait ends by itself, and running this again shows how it stands. To stop waiting, add --accept-selling-twice";
+const STILL_WAITING: &str = "those devices are still waited for, so each device that saw the region's last moments is shown nothing, and \
+    nothing can be released.";
+const MAY_END: &str =
+    "The wait ends by itself once they have delivered. To stop waiting, add --accept-selling-twice";
+const CANNOT_END: &str = "Some cannot account for their past, so only --accept-selling-twice ends the wait. Let the others call first";
 const FROZEN: &str = "The stock that its seams had is frozen. Check it against the payments of any till that is listed above, and \
     then run `seamline release-frozen`.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each.";
 
@@ -51,7 +54,10 @@ pub async fn give_up_region(
         until_frozen(operator, scope).await?;
     }
     say!(operator, "Its scopes serve. {FROZEN}");
-    ensure!(is_accepted || absent.is_none(), STILL_WAITING);
+    let is_final =
+        |(_, absence): &(_, Absence)| matches!(absence, Absence::Gap | Absence::PutBack | Absence::Stranger);
+    let advice = if absent.iter().flatten().any(is_final) { CANNOT_END } else { MAY_END };
+    ensure!(is_accepted || absent.is_none(), "{STILL_WAITING} {advice}");
     Ok(())
 }
 
