@@ -51,20 +51,27 @@ def sell_all_shirts(till: Device, prefix: str) -> int:
     return 50 * next(number for number in count() if result(till.offer(f"{prefix}{number}", shirts, wait_ms=5000)) != "confirmed")
 
 
-@mark.bug("new-scope-new-deal", race=True)
-def test_an_oversold_item_raises_an_alarm_if_one_side_of_a_forced_root_has_added_a_site() -> None:
+@mark.fixed("new-scope-new-deal")
+def test_a_site_that_one_side_of_a_forced_root_asks_for_oversells_no_item_unnoticed() -> None:
     cluster = Cluster(is_proxied=True, depot=[4, 5, 6], south=[7, 8, 9], spares=[10, 11])
     near, far = cluster.device("operator", "near"), cluster.device("operator", "far", "south")
     proxy = cluster.network.proxy("force")
     if not CONTROL:
         cluster.split([1, 2, 4, 5, 6, "near"], [3, 7, 8, 9, 10, 11, "far", "force"])
         until(lambda: cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice", *proxy).worked, 1)
-    until(lambda: cluster.command("cluster", "add-scope", "east", "--hosts", "9,10,11", *proxy).worked, 1)
-    cluster.hosts["east"] = [9, 10, 11]
+
+    def adds_east(or_says: str = "") -> bool:
+        ran = cluster.command("cluster", "add-scope", "east", "--hosts", "9,10,11", *proxy)
+        if ran.worked:
+            cluster.hosts["east"] = [9, 10, 11]
+        return ran.worked or (or_says != "" and or_says in ran.said)
+
+    until(lambda: adds_east(or_says="old voters may still be creating items"), 1)
     for device in (near, far):
         device.ask("create_items", scope="tour", items=[{"item": "shirt", "count": 1000}], timeout_ms=120_000)
     sold = sell_all_shirts(near, "apart")
     cluster.heal()
+    until(adds_east, 1)
     sync(near, far)
     tills = near, far, cluster.device("operator", "new", "east")
     sold += sum(sell_all_shirts(till, "met") for till in tills)

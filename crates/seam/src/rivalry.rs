@@ -64,11 +64,7 @@ pub(super) fn may_have_rival(
 ) -> bool {
     let topology = cluster_map.topology();
     let silent = || topology.servers.keys().copied().filter(|&member| is_silent(member));
-    let old_voters_may_decide = match charter.overruled.len() {
-        0 => false,
-        1 => silent().count() >= 2,
-        _ => silent().count() >= 1,
-    };
+    let old_voters_may_decide = charter.may_have_overruled_rival(silent().count());
     let has_scope = |member| cluster_map.kept_by(member).contains(&scope);
     old_voters_may_decide || (is_majority(topology, &is_silent) && silent().any(has_scope))
 }
