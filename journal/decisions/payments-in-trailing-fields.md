@@ -45,7 +45,28 @@ We first had `takings` fail whenever payments with no currency were beside named
 
 A total in the ledger now keeps the breakdown. Totals are numbered as format 35 numbers them, and get further keys only for a second currency, a correction or over 16 rates. So either release can finish the other's archive of a day that has none of those.
 
-On any other day, a trial showed two faults. Format 35's `archive` added euros to pounds in the takings, for good. And when this release finished an archive which that one had begun, the first lots counted twice. So a run that goes on from an earlier one now ends by writing every total again, at a rank above all lots. That mends both, but does not prevent the first. Servers could refuse the earlier command after `finalize`, but it has no message that says why, and it would also fail on days that it adds up rightly.
+On any other day, a trial showed two faults. Format 35's `archive` added euros to pounds in the takings, for good. And when this release finished an archive which that one had begun, the first lots counted twice.
+
+| option | outcome |
+| --- | --- |
+| Write every total again at the end of a repeated run | We built this first, and removed it. It mends both, but only if somebody notices. |
+| Servers refuse the earlier command after `finalize` | It would also fail on days that it adds up rightly. |
+| A row in the day that the earlier command stops at | No shipped till may write one. |
+| **Servers refuse that command a page with such a payment** | It stops before it has a file. Its only refusal with room for words is about roles, so the message ends in advice that does not apply. |
+
+An archive with such payments also has another title, so that the earlier command cannot finish one that this release began. Its `erase` and `export` refuse that file too.
+
+## What an earlier till still gets wrong
+
+It sells and refunds offline from the same rows as any other, so no server can refuse it just then.
+
+| fault | option | why not |
+| --- | --- | --- |
+| currencies | Keep a price under a key that it does not read | It takes the item for one with no price, so any cashier may name one. |
+| currencies | Make the listing read as closed to it | One row serves all sites, so tills that have the price right would stop too. |
+| currencies | Turn it away at `finalize` | It goes on offline, and a gate would hear of no refund. |
+| odd pennies | Store a line as two, a penny apart | Codes, gate lists and endings go by lines, so every reader would have to join them again. |
+| odd pennies | Make only its refund fail | That checks nothing of an order but that it can be read, and its `erase` must read it too. |
 
 ## A restored till's void
 

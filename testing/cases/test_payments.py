@@ -166,26 +166,19 @@ def day_of_payments(cluster: Cluster) -> Callable[[], Json]:
     return lambda: desk.sync().ask("takings", day="fri", site="north", by_currency=True)
 
 
-@mark.bug("old-archive")
+@mark.fixed("old-archive")
 def test_an_archive_by_the_last_release_changes_no_takings() -> None:
     cluster = shop()
     takings = day_of_payments(cluster)
     before = takings()
-    run(NEW if CONTROL else V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder).must()
+    ran = run(NEW if CONTROL else V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder)
     expect(takings() == before, "the takings have lost their tenders, tips, tax and currencies")
+    assert CONTROL or (not ran.worked and "update seamline" in ran.said and not Path("fri.archive").exists()), ran.said
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    assert takings() == before
 
 
-def test_repeating_an_archive_of_the_last_release_mends_the_takings() -> None:
-    cluster = shop()
-    takings = day_of_payments(cluster)
-    before = takings()
-    run(V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder).must()
-    for _ in range(2):
-        cluster.must("archive", "fri.archive", *FRIDAY)
-        assert takings() == before
-
-
-def test_finishing_an_archive_that_the_last_release_began_counts_no_payment_twice() -> None:
+def test_the_last_release_does_not_finish_an_archive_that_it_would_add_up_wrongly() -> None:
     cluster = shop(is_proxied=True)
     takings = day_of_payments(cluster)
     desk = till_of(cluster, "supervisor", "bar")
@@ -193,11 +186,22 @@ def test_finishing_an_archive_that_the_last_release_began_counts_no_payment_twic
     desk.sell_beers(range(1000, 5000), tip=1)
     desk.sync()
     before = takings()
-    cluster.binary = V35
     cluster.interrupt_archive("fri.archive", desk, "north/fri/main/10", "north/fri/main/4999")
-    cluster.binary = NEW
+    ran = run(V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder)
+    assert not ran.worked and "not an archive that this release can read" in ran.said, ran.said
     cluster.must("archive", "fri.archive", *FRIDAY)
     assert takings() == before
+
+
+def test_the_last_release_archives_a_day_of_plain_payments() -> None:
+    cluster = Cluster()
+    desk = cluster.device("supervisor")
+    sale = desk.sell(1, BEER, tender="cash")["sale"]
+    desk.ask("sell", sale="north/sat/main/2", lines=[BEER], tip=50)
+    before = desk.sync().ask("takings", day="fri", site="north")
+    run(V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder).must()
+    assert not desk.sync().order(sale)
+    assert desk.ask("takings", day="fri", site="north") == before
 
 
 def test_payments_are_refused_until_the_cluster_is_finalized() -> None:

@@ -4,7 +4,7 @@
 //! durable, and never takes the place of another archive.
 
 use std::fs::File;
-use std::io::{BufReader, Read, Write};
+use std::io::{BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -12,12 +12,14 @@ use seamline_core::{Incarnation, codec};
 use seamline_device::{Entry, Row, Scope};
 use seamline_output::OutputFile;
 use seamline_tickets::Roster;
-use seamline_tickets::archive::Archive;
+use seamline_tickets::archive::{Archive, is_beyond_format_35};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Its number is that of the file's layout.
 const TITLE: &[u8; 19] = b"Seamline archive 1\n";
+/// The same layout, with payments that a command of format 35 would add up wrongly. That command refuses this title.
+const TITLE_BEYOND_35: &[u8; 19] = b"Seamline archive 2\n";
 
 /// What a file is an archive of.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +33,7 @@ pub struct Label {
 
 pub struct Writer {
     encoder: zstd::Encoder<'static, OutputFile>,
+    is_beyond_format_35: bool,
 }
 
 pub struct Reader {
@@ -56,18 +59,25 @@ impl Writer {
             Ok(())
         })?;
         draft.write_all(TITLE)?;
-        let mut writer = Self { encoder: zstd::Encoder::new(draft, zstd::DEFAULT_COMPRESSION_LEVEL)? };
+        let encoder = zstd::Encoder::new(draft, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        let mut writer = Self { encoder, is_beyond_format_35: false };
         writer.encoder.include_checksum(true)?;
         writer.write(label).map(|()| writer)
     }
 
     pub fn add_lot(&mut self, lot: &[Entry]) -> Result<()> {
+        self.is_beyond_format_35 |= lot.iter().any(is_beyond_format_35);
         self.write(&Vec::from_iter(lot.iter().map(|Entry { scope, key, row }| (scope, key, row))))
     }
 
     pub fn finish(mut self) -> Result<()> {
         self.add_lot(&[])?;
-        Ok(self.encoder.finish()?.finish()?)
+        let mut draft = self.encoder.finish()?;
+        if self.is_beyond_format_35 {
+            draft.rewind()?;
+            draft.write_all(TITLE_BEYOND_35)?;
+        }
+        Ok(draft.finish()?)
     }
 
     fn write(&mut self, record: &impl Serialize) -> Result<()> {
@@ -88,7 +98,7 @@ impl Reader {
     pub fn open(path: &Path) -> Result<Self> {
         let (mut file, mut title) =
             (File::open(path).with_context(|| format!("cannot read {}", path.display()))?, *TITLE);
-        let is_archive = file.read_exact(&mut title).is_ok() && title == *TITLE;
+        let is_archive = file.read_exact(&mut title).is_ok() && [TITLE, TITLE_BEYOND_35].contains(&&title);
         ensure!(is_archive, "{} is not an archive that this release can read", path.display());
         let mut decoder = zstd::Decoder::new(file)?;
         Ok(Self { label: read(&mut decoder).with_context(|| damaged(path))?, path: path.to_owned(), decoder })

@@ -32,8 +32,6 @@ use crate::terminal::printable;
 
 /// So long after a date begins in UTC, it has ended in every time zone.
 const DATE_LIFE: Duration = Duration::from_secs(36 * 60 * 60);
-/// So many fit in a group, however many tenders and tax rates each has.
-const TOTALS_PER_GROUP: usize = 16;
 
 /// What to do.
 pub struct Options {
@@ -57,8 +55,6 @@ struct Contents {
     sales: u64,
     rows: u64,
     takings: Amounts,
-    /// The keys and the rows that stand in the ledger for its payments, if an earlier release would write others.
-    totals: Vec<(String, Vec<u8>)>,
 }
 
 /// Writes the archive, or goes on from one that is there, and removes its sales from the cluster.
@@ -155,13 +151,7 @@ fn check(path: &Path) -> Result<Contents> {
         sales += sales_in(&lot);
         rows += lot.len() as u64;
     }
-    Ok(Contents {
-        label: reader.label,
-        sales,
-        rows,
-        takings: remover.takings(),
-        totals: remover.final_totals(),
-    })
+    Ok(Contents { label: reader.label, sales, rows, takings: remover.takings() })
 }
 
 fn sales_in(lot: &[Entry]) -> u64 {
@@ -173,7 +163,7 @@ fn sales_in(lot: &[Entry]) -> u64 {
 async fn remove(
     device: &Device,
     (path, directory): (&Path, &ClusterDirectory<'_>),
-    Contents { label, sales, totals, .. }: &Contents,
+    Contents { label, sales, .. }: &Contents,
     reporter: &dyn Reporter,
 ) -> Result<()> {
     let (archive, name) = (&label.archive, std::path::absolute(path)?.display().to_string());
@@ -183,7 +173,6 @@ async fn remove(
     let repeat_erasures = async || blank::blank(path, &recorded(device).await?);
     if reached == Stage::Finished {
         say!(reporter, "This archive was finished already. Sales that have come since need a new file.");
-        mend_totals(device, archive.site, totals).await?;
         check_late_endings(device, path, archive).await?;
         return repeat_erasures().await;
     }
@@ -200,20 +189,8 @@ async fn remove(
         }
         meter.add(sales_in(&lot));
     }
-    if reached > Stage::Removed(0) {
-        mend_totals(device, archive.site, totals).await?;
-    }
     repeat_erasures().await?;
     send(device, |it| archive.reach(it, Stage::Finished, &name)).await
-}
-
-/// An earlier release may have removed some of the lots.
-async fn mend_totals(device: &Device, site: Scope, totals: &[(String, Vec<u8>)]) -> Result<()> {
-    for some in totals.chunks(TOTALS_PER_GROUP) {
-        send(device, |it| some.iter().try_for_each(|(key, row)| it.put_unrecorded(site, key, row.clone())))
-            .await?;
-    }
-    Ok(())
 }
 
 /// Shows the alarms what the file has of each sale that has been refunded, upgraded or transferred since it was archived.

@@ -32,6 +32,7 @@ use seamline_device::{Entry, Error, Transaction, View};
 use serde::{Deserialize, Serialize};
 pub use stage::{Stage, Standing};
 use totals::Totals;
+pub use totals::is_beyond_format_35;
 
 use crate::books::{PaymentRow, row};
 use crate::{Amounts, Name, SaleName, Sample};
@@ -126,16 +127,6 @@ impl Remover {
         lot::markers_of(lot)
             .into_iter()
             .try_for_each(|(scope, key)| transaction.put_unrecorded(scope, &key, rank.clone()))
-    }
-
-    /// Once every lot is out, the keys and rows of totals that outrank every lot's. They mend those of a release of format 35,
-    /// which has no tenders, tips, tax or currencies in them.
-    pub fn final_totals(&self) -> Vec<(String, Vec<u8>)> {
-        let rank = self.archive.rank(self.lots + 1);
-        self.totals
-            .rows_beyond_format_35(&rank)
-            .map(|(name, row)| (self.archive.total_key(name), row))
-            .collect()
     }
 }
 

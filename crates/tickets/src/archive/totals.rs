@@ -55,6 +55,12 @@ struct Total {
     breakdown: Breakdown,
 }
 
+/// Whether a row is a payment that format 35's totals would change: one with a currency, tax, a tip, several tenders or a correction.
+pub fn is_beyond_format_35(entry: &Entry) -> bool {
+    entry.key.starts_with("ledger/")
+        && matches!(payment_of_day(entry), Some(Ok((payment, _))) if payment.breakdown.stored() != Breakdown::default())
+}
+
 impl Total {
     fn row(&self, rank: &[u8]) -> (&str, Vec<u8>) {
         let Self { name, payer, amount, payments, last_clock_ms, breakdown } = self;
@@ -97,12 +103,6 @@ impl Totals {
     /// The end of the key and the row of each total that the last lot has changed. A row sorts by `rank`.
     pub fn changed_rows(&self, rank: &[u8]) -> impl Iterator<Item = (&str, Vec<u8>)> {
         self.changed.iter().map(|&place| self.all[place].row(rank))
-    }
-
-    /// The same of every total, unless format 35 would have written just those.
-    pub fn rows_beyond_format_35(&self, rank: &[u8]) -> impl Iterator<Item = (&str, Vec<u8>)> {
-        let is_beyond = self.all.iter().any(|total| total.breakdown.stored() != Breakdown::default());
-        self.all.iter().filter(move |_| is_beyond).map(|total| total.row(rank))
     }
 
     /// Adds a payment's breakdown to the total that it belongs in, and returns that total's place.
