@@ -66,6 +66,7 @@
 - [K98: an app cannot be rolled back (open)](K98-no-way-back-for-an-app.md)
 - [No audit ran a restore with default flags](K99-no-audit-of-a-plain-restore.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
+- [A server that was shut out went on countersigning](a-shut-out-countersigner.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
 - [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
 - [again-2: a stock report could still count a unit as sold that never was](again-2-loan-later-than-head.md)

@@ -48,6 +48,28 @@ async fn a_running_server_is_shut_out_once_the_members_have_all_that_it_holds() 
     tills.audit(&cluster).await;
 }
 
+/// A server asks the peer that was quickest last time, and no device takes the word of one that is shut out.
+#[tokio::test]
+async fn a_running_server_that_is_shut_out_countersigns_for_no_member() {
+    let cluster = Cluster::start(4).await;
+    cluster.let_name_reach("till", &[1]);
+    let till = cluster.device("till", north()).await;
+    till.set_offline(true).unwrap();
+    cluster.set_linked(&[1], &[2, 3], false);
+    till.set_offline(false).unwrap();
+    in_time("server 4 to countersign", till.sync()).await.unwrap();
+    cluster.set_linked(&[1], &[2, 3], true);
+
+    eventually("server 4 to be shut out", async || {
+        // This is refused until server 1 is heard again.
+        let said = cluster.command("cluster", "--cluster . replace 4").output().await.unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("is shut out")
+    })
+    .await;
+    cluster.let_name_reach("reader", &[1]);
+    cluster.device("reader", north()).await;
+}
+
 #[tokio::test]
 async fn a_dead_server_is_shut_out_once_every_member_is_repaired() {
     let mut cluster = Cluster::start(4).await;

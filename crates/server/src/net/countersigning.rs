@@ -3,7 +3,7 @@
 //! The challenge goes out on the peer's link, and the signature comes back among that link's pulses. Neither touches a disk
 //! or a state machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use seamline_cluster::SessionId;
@@ -35,6 +35,8 @@ struct State {
     /// The peer that last answered first. Asking it alone keeps a site's 450 calls from costing every server 450 signatures.
     quickest: Option<ServerId>,
     pulse_at: Option<Instant>,
+    /// One of these may still run and sign, but no device takes its word.
+    shut_out: BTreeSet<ServerId>,
 }
 
 impl Countersigning {
@@ -71,8 +73,15 @@ impl Countersigning {
         }
     }
 
+    pub fn set_shut_out(&self, servers: &BTreeSet<ServerId>) {
+        self.lock().shut_out.clone_from(servers);
+    }
+
     pub fn on_pulse(&self, peer: ServerId, answer: Option<Answer>) {
         let mut state = self.lock();
+        if state.shut_out.contains(&peer) {
+            return;
+        }
         state.pulse_at = Some(Instant::now());
         if let Some((session, countersignature)) = answer
             && let Some(reply) = state.waiting.remove(&session)
@@ -84,5 +93,21 @@ impl Countersigning {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics while it holds the waiting sessions")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_answer_of_a_peer_that_is_shut_out_is_not_passed_on() {
+        let (countersigning, (reply, mut answer)) = (Countersigning::default(), oneshot::channel());
+        countersigning.lock().waiting.insert(1, reply);
+        countersigning.set_shut_out(&[ServerId(4)].into());
+        countersigning.on_pulse(ServerId(4), Some((1, Bytes::from_static(b"4"))));
+        countersigning.on_pulse(ServerId(2), Some((1, Bytes::from_static(b"2"))));
+        assert_eq!(answer.try_recv().unwrap(), "2");
+        assert_eq!(countersigning.lock().quickest, Some(ServerId(2)));
     }
 }
