@@ -21,5 +21,9 @@ Pages are asked for, with `pages=true`. A program that takes every event for a w
 - **A large delivery** comes from the device in parts, and waits in a scratch file until it is whole. Writing the parts straight into the feed would hold its one transaction open while the device is not holding its rows, as after a restore.
 - **A gateway only reads if its role cannot keep answers.** A flag would add a way to disagree with the role. Such a gateway builds its search index only when it is asked to search.
 - **The follower hands each page to PostgreSQL as one value,** which a procedure takes apart. That is one round trip for 500 sales, and no text is ever part of a statement.
-- **It drops the customers of an archived day.** An erasure of an archived sale rewrites the archive, and never reaches a stream.
+- **It stores no customers.** An erasure of an archived sale never reaches a stream. We first dropped a day's customers at its archive, but a trial showed that this also blanked the sales that stay, and the stream does not say which those are.
 - **Commands' own devices stay enrolled,** although their keys are deleted. Nothing removes an enrolment today, and a way to do so was not built. Revoking each would grow a list that every device keeps. So `cluster devices` only counts them.
+
+## Figures
+
+One run of `WAREHOUSE_SALES=200000 scripts/test-cases -k matches_the_takings`, on a busy machine and with little optimisation: PostgreSQL 15 matched the takings, and the gateway's peak memory was 124 MB. That gateway had been restarted about half-way through the sales.

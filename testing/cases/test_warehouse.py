@@ -101,7 +101,6 @@ def test_postgresql_matches_the_takings_through_kills_an_erasure_and_an_archive(
     pies = BEER | {"item": "pie", "price": 700, "count": 3, "tax_rate": 20}
     for desk in desks.values():
         desk.sell("ada", pies, day="sat", customer={"name": "Ada\0Byron"}, **split)
-    north.sell("bob", BEER, customer={"name": "Bob"})
     sync(north, south, offline)
     offline.offline().ask("refund", sale="north/fri/late/0")
     gateways = [feed(cluster, site) for site in desks]
@@ -125,16 +124,15 @@ def test_postgresql_matches_the_takings_through_kills_an_erasure_and_an_archive(
     south.ask("refund", sale="north/fri/main/0", tender="cash")
     north.ask("correct", sale="north/sat/main/ada", tender="voucher")
     until(lambda: matches(postgres, desks), 0.5)
-    customers = "SELECT site, customer ->> 'name' FROM seamline.orders WHERE customer ? 'name' ORDER BY 1, 2"
-    assert postgres.rows(customers) == [["north", "Ada\ufffdByron"], ["north", "Bob"], ["south", "Ada\ufffdByron"]]
+    assert "Byron" not in run(postgres.programs / "pg_dump", "-d", postgres.url).must()
     assert postgres.rows("SELECT count, total, tax FROM seamline.lines WHERE item = 'pie'") == [[3, 2099, 350]] * 2
 
     cluster.must("erase", "south/sat/main/ada")
     cluster.must("archive", "fri.archive", *FRIDAY)
     offline.online().sync()
-    until(lambda: postgres.rows(customers) == [["north", "Ada\ufffdByron"]] and matches(postgres, desks), 0.5)
+    until(lambda: postgres.rows("SELECT * FROM seamline.archived_days") and matches(postgres, desks), 0.5)
     assert postgres.rows("SELECT * FROM seamline.archived_days") == [["north", "fri", False]]
-    assert postgres.rows("SELECT count(*) FROM seamline.orders") == [[SALES + 4]]
+    assert postgres.rows("SELECT count(*) FROM seamline.orders") == [[SALES + 3]]
     print("The gateway's", *(it for it in Path(f"/proc/{gateways[0].process.pid}/status").read_text().splitlines() if "VmHWM" in it))
 
     # A gateway that has lost its record sends a reset, which lacks the archived day.
@@ -183,3 +181,12 @@ def test_mistakes_end_the_follower_with_their_reason():
     ]:
         ran = run(*mistake)
         assert not ran.worked and reason in ran.said, ran.said
+
+
+def test_a_gateway_that_is_behind_the_servers_does_not_pass_for_the_present():
+    cluster = Cluster()
+    postgres, gateway = Postgres(cluster.network.host), feed(cluster)
+    cluster.kill()
+    until(lambda: not gateway.is_ready())
+    ran = run(*words(postgres, gateway), "--once")
+    assert not ran.worked and "it is waiting for" in ran.said, ran.said

@@ -46,8 +46,12 @@ struct Follower {
 
 /// Follows until it is dropped, and outlasts any outage. Only a start needs PostgreSQL to answer.
 pub async fn run(Options { postgres, gateways, is_once }: Options) -> Result<()> {
+    // The library has no names for the stricter modes, but every certificate is checked in full.
+    let postgres = postgres
+        .replace("sslmode=verify-full", "sslmode=require")
+        .replace("sslmode=verify-ca", "sslmode=require");
     // The error could repeat the password.
-    let postgres = postgres.parse().ok().context("give --postgres as postgresql://USER@HOST/DATABASE")?;
+    let postgres = postgres.parse().ok().context("give --postgres as postgresql://USER@HOST/DATABASE, and an authority by SSL_CERT_FILE in place of sslrootcert")?;
     let follower = Follower { postgres, tls: tls(), is_once, sites: Mutex::default() };
     let gateways = gateways.iter().map(|(url, tokens)| Gateway::new(url, tokens, follower.tls.clone()));
     let gateways = gateways.collect::<Result<Vec<_>>>()?;

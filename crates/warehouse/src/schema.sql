@@ -1,3 +1,4 @@
+-- No table has a customer, since an erasure of an archived sale would never reach it.
 -- Money is in minor units. docs/warehouse.md says what each column means.
 CREATE SCHEMA IF NOT EXISTS seamline;
 
@@ -7,7 +8,7 @@ CREATE TABLE seamline.archived_days (site text, day text, may_lack_sales boolean
 
 CREATE TABLE seamline.orders (
     sale text COLLATE "C" PRIMARY KEY, site text NOT NULL, day text NOT NULL, stall text NOT NULL,
-    state text, currency text, customer jsonb, broken text,
+    state text, currency text, broken text,
     -- The transaction that last wrote it, by which a reset finds those that are gone.
     step xid8 NOT NULL
 );
@@ -51,7 +52,7 @@ BEGIN
     END IF;
     INSERT INTO seamline.orders
     SELECT s.sale, split_part(s.sale, '/', 1), split_part(s.sale, '/', 2), split_part(s.sale, '/', 3),
-        s.order ->> 'state', s.order ->> 'currency', s.order -> 'customer',
+        s.order ->> 'state', s.order ->> 'currency',
         CASE WHEN is_late THEN 'archived' ELSE coalesce(s.order ->> 'broken', s.ledger ->> 'broken') END, pg_current_xact_id()
     FROM jsonb_to_recordset(sales) AS s(sale text, "order" jsonb, ledger jsonb)
     WHERE s.order IS NOT NULL OR s.ledger IS NOT NULL
@@ -78,9 +79,7 @@ CREATE PROCEDURE seamline.end_reset(home text, followed text[], archived text[])
     DELETE FROM seamline.payments WHERE sale IN (SELECT sale FROM gone);
 $$;
 
--- No later erasure of an archived sale comes through the stream, so its customer goes now.
 CREATE PROCEDURE seamline.note_archives(home text, archived text[], missed text[]) LANGUAGE sql AS $$
-    UPDATE seamline.orders SET customer = NULL WHERE site = home AND day = ANY (archived || missed) AND customer IS NOT NULL;
     INSERT INTO seamline.archived_days AS known
     SELECT DISTINCT home, day, day = ANY (missed) FROM unnest(archived || missed) day
     ON CONFLICT (site, day) DO UPDATE SET may_lack_sales = known.may_lack_sales OR excluded.may_lack_sales;

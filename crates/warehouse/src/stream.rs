@@ -11,11 +11,15 @@ use reqwest::{Client, Response, StatusCode, Url};
 use rustls::ClientConfig;
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::time::{Instant, sleep};
 
 use crate::Mistake;
 
 /// An idle stream has a comment every 15 s.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// Longer than a gateway takes to leave a server that has failed.
+const LEVELLING_TIME: Duration = Duration::from_secs(15);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Gateway {
     client: Client,
@@ -29,6 +33,9 @@ pub struct Source {
     pub home: String,
     /// None for every day.
     pub days: Option<Vec<String>>,
+    /// What keeps it from being level with the servers.
+    waiting_for: Option<String>,
+    barred: Option<String>,
 }
 
 pub struct Pages(BoxStream<'static, io::Result<String>>);
@@ -62,9 +69,20 @@ impl Gateway {
         &self.url
     }
 
+    /// Fails unless the gateway is soon level with the servers, since its stream would pass for the present.
     pub async fn source(&self) -> Result<Source> {
-        let status = self.get("/v1/status", &[]).await?.bytes().await?;
-        serde_json::from_slice(&status).context("it does not name its site: upgrade that gateway")
+        let deadline = Instant::now() + LEVELLING_TIME;
+        loop {
+            let status = self.get("/v1/status", &[]).await?.bytes().await?;
+            let source: Source =
+                serde_json::from_slice(&status).context("it does not name its site: upgrade that gateway")?;
+            match (&source.barred, &source.waiting_for) {
+                (Some(bar), _) => bail!("its device is barred: {bar}"),
+                (None, Some(cause)) => ensure!(Instant::now() < deadline, "it is waiting for {cause}"),
+                (None, None) => return Ok(source),
+            }
+            sleep(STATUS_INTERVAL).await;
+        }
     }
 
     pub async fn pages_after(&self, token: Option<&str>) -> Result<Pages> {

@@ -87,7 +87,7 @@ impl Step<'_> {
     }
 
     pub async fn commit(mut self, token: &str) -> Result<()> {
-        let Source { home: site, days } = self.source;
+        let Source { home: site, days, .. } = self.source;
         if self.is_first {
             self.missed.extend(self.archived.clone());
         }
@@ -111,7 +111,7 @@ impl Step<'_> {
     }
 }
 
-/// PostgreSQL takes no such character in any text, and one customer's name must not stop a site.
+/// PostgreSQL takes no such character in any text, and one cashier's name must not stop a site.
 fn replace_nuls(value: &mut Value) {
     let replace = |text: &str| text.replace('\0', "\u{fffd}");
     match value {
