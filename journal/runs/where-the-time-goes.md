@@ -131,3 +131,7 @@ In both runs, the rows of the kernel and of the sync threads add up their parts'
 2. **A region's leads and devices gather on its first server.** A lead leaves a starved server, but not a full one, and it returns.
 3. **Turns of 100 ms remain** on such a server. Which phase they are in is not known.
 4. **The way to a second disk takes 58 ms at the median in both runs,** over a floor of 22. Inside the server it takes 22 ms, over a floor of 3.
+
+## With a full server mended
+
+**The question.** On a scaled copy the overload [now ends with its cause](../decisions/a-full-server.md), but that copy showed it only with a store that was slowed on purpose. Does it end at full size too, and what is then the longest leg?
