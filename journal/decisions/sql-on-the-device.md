@@ -14,7 +14,7 @@ The other options below were rejected on paper, and have no figures unless one i
 | Where are the tables written? | Off the sale's path, before a query or a second after a change. | In the sale's own write, which would put SQLite's pages in every sync. Nor as virtual tables over the view, where a slow query would hold the device's lock. |
 | How do they go on after a kill? | A trail of changed keys, written at one place, just before each sync begins. | A rebuild whenever the view has moved: 3.6 s for 200,000 sales, against 38 ms, and phones kill apps as a rule. Nor a mark in each batch, which every writer of rows would have to remember. |
 | How is damage noticed? | A checksum in each page, by replacing three methods of SQLite's file. | `integrity_check`, which reads everything and misses a flipped bit in a value. |
-| How does erased text leave? | `secure_delete`, zeros in each page's gap, and emptying the log after any deletion. It needs no hook in erasing. | A rebuild or a `VACUUM` for each round of erasures, since one erasure anywhere starts a round on every device. |
+| How does erased text leave? | `secure_delete`, and emptying the log after any deletion. It needs no hook in erasing. | A rebuild or a `VACUUM` for each round of erasures, since one erasure anywhere starts a round on every device. |
 | How is a table that is not held refused? | It does not exist, so SQLite says so. | The authorizer's list of tables, which was written first. Going by SQLite's source, it misses a table whose only column in use is joined with `USING`. |
 | Where is an order's time? | In its row, for about 9 bytes a sale. | In the ledger alone, which the role `till` may not read. |
 
@@ -39,3 +39,4 @@ A thousand sales made 2,079 syncs with tables, and 2,074 without. A sale's media
 
 - Catching up and asking were first two jobs. A trace of system calls showed the hops between threads to take as long as SQLite did, so they are now one. That change was not timed by itself.
 - The filter of `orders` was first named `id`, which JSON lines took for the request's own.
+- Each page's unused gap was written as zeros, since `secure_delete` missed rows that had moved to another page. SQLite 3.40 did leave 2 to 35 of 2,400 deleted rows there. But no test failed without the zeros: the bundled 3.55 writes them itself, in browsers too. So that code is gone, and the test stays.

@@ -9,7 +9,7 @@
 //! | `declared` | an app's table, whose columns are fields of JSON values |
 //! | `writer` | filing rows |
 //! | `reader` | running an app's SQL, and all that it may not do |
-//! | `pages` | a checksum in each page, and no old bytes |
+//! | `pages` | a checksum in each page |
 //! | `value` | what goes into a query, and what comes out |
 
 mod declared;

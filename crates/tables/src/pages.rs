@@ -1,10 +1,7 @@
 //! What SQLite's safe wrapper lacks: a hand in how pages reach the file, and the size of SQLite's heap.
 //!
 //! SQLite has no checksums, so a flipped bit would be a wrong answer. Each page therefore ends with one, in bytes that
-//! SQLite leaves alone. And `secure_delete` misses the copies of rows that are left between a page's pointers and its
-//! cells when rows move to another page. That gap is therefore written as zeros.
-//!
-//! The log needs neither. It has checksums of its own, and is emptied.
+//! SQLite leaves alone. The log has checksums of its own.
 
 #![allow(unsafe_code, reason = "a file's methods can be replaced only through SQLite's C interface")]
 
@@ -20,10 +17,8 @@ use crate::Error;
 
 const PAGE_BYTES: usize = 4096;
 const CHECKED_BYTES: usize = PAGE_BYTES - size_of::<u32>();
-/// What the first page has before its own header. SQLite also reads this alone, before it reads that page.
+/// SQLite also reads this alone, before it reads the first page.
 const FILE_HEADER_BYTES: usize = 100;
-/// A page that is not of a tree begins with a page's number. Below this, its first byte is 0, and so is no tree's.
-const PAGES_MAX: u32 = (1 << 24) - 1;
 
 /// A file's new methods, by which they find its old ones.
 #[repr(C)]
@@ -51,8 +46,7 @@ pub(crate) fn guard(connection: &mut Connection) -> Result<(), Error> {
         let file = NonNull::new(file).ok_or_else(not_open)?.as_ptr();
         (*file).pMethods = ptr::from_ref(around((*file).pMethods.as_ref().ok_or_else(not_open)?)).cast();
     }
-    Ok(connection
-        .execute_batch(&format!("PRAGMA page_size = {PAGE_BYTES}; PRAGMA max_page_count = {PAGES_MAX}"))?)
+    Ok(connection.execute_batch(&format!("PRAGMA page_size = {PAGE_BYTES}"))?)
 }
 
 /// How much all of SQLite's connections in this process have allocated.
@@ -121,21 +115,7 @@ unsafe extern "C" fn characteristics(file: *mut sqlite3_file) -> c_int {
     unsafe { inner(file).xDeviceCharacteristics.map_or(0, |ask| ask(file)) & !ffi::SQLITE_IOCAP_SUBPAGE_READ }
 }
 
-/// See "B-tree Pages" in SQLite's file format.
 fn finished(mut page: [u8; PAGE_BYTES], offset: i64) -> [u8; PAGE_BYTES] {
-    let header = if offset == 0 { FILE_HEADER_BYTES } else { 0 };
-    let field = |at: usize| usize::from(u16::from_be_bytes([page[header + at], page[header + at + 1]]));
-    let (cell_count, cells_start) = (field(3), field(5));
-    let header_bytes = match page[header] {
-        2 | 5 => Some(12),
-        10 | 13 => Some(8),
-        _ => None,
-    };
-    if let Some(gap) =
-        header_bytes.and_then(|bytes| page.get_mut(header + bytes + 2 * cell_count..cells_start))
-    {
-        gap.fill(0);
-    }
     let checksum = checksum(&page, offset);
     page[CHECKED_BYTES..].copy_from_slice(&checksum);
     page

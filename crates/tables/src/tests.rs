@@ -37,7 +37,7 @@ fn unit(number: usize, value: Option<serde_json::Value>) -> (String, Vec<Entry>)
 
 /// Names in no order and of many lengths, so that rows move between pages. Some need a page of their own.
 fn name(number: usize) -> String {
-    let padding = if number.is_multiple_of(97) { 6000 } else { number * 31 % 200 };
+    let padding = if number.is_multiple_of(97) { 6000 } else { number * number % 900 };
     format!("{:05}<{number}>{}", number * 7919 % 10_007, "x".repeat(padding))
 }
 
@@ -158,20 +158,21 @@ fn bad_and_boundless_sql_is_refused_with_its_reason() {
     assert_eq!(reader.ask(&Sql::new("SELECT 1 FROM nobody"), || false), Err(Error::NoTable("nobody".into())));
 }
 
+/// SQLite 3.40 left copies of rows that had moved to another page, in spite of `secure_delete`.
 #[test]
 fn nothing_that_was_deleted_stays_in_the_files() {
-    let mut bench = Bench::new(3000);
-    let is_deleted = |number: &usize| !number.is_multiple_of(3);
-    for number in (0..3000).map(|n| n * 1117 % 3000).filter(is_deleted) {
-        bench.take(Step::Replace(vec![unit(number, None)]));
-    }
+    let mut bench = Bench::new(20_000);
+    let is_deleted = |number: &usize| number % 5 < 3;
+    let scattered = (0..20_000).map(|n| n * 1117 % 20_000);
+    bench.take(Step::Replace(scattered.filter(is_deleted).map(|number| unit(number, None)).collect()));
     assert!(bench.writer.has_deleted() && bench.writer.empty_log(Duration::ZERO).unwrap());
     let files =
         fs::read_dir(bench.path.parent().unwrap()).unwrap().flat_map(|it| fs::read(it.unwrap().path()));
     let text = String::from_utf8_lossy(&files.flatten().collect::<Vec<_>>()).into_owned();
     let numbers = text.split('<').filter_map(|rest| rest.split_once('>')?.0.parse().ok());
     let left = std::collections::BTreeSet::<usize>::from_iter(numbers);
-    assert_eq!(left, (0..3000).filter(|number| !is_deleted(number)).collect());
+    assert_eq!(Vec::from_iter(left.iter().copied().filter(is_deleted)), [0; 0]);
+    assert_eq!(left.len(), 8000);
 }
 
 #[test]
