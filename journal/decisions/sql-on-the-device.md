@@ -40,3 +40,4 @@ A thousand sales made 2,079 syncs with tables, and 2,074 without. A sale's media
 - Catching up and asking were first two jobs. A trace of system calls showed the hops between threads to take as long as SQLite did, so they are now one. That change was not timed by itself.
 - The filter of `orders` was first named `id`, which JSON lines took for the request's own.
 - Each page's unused gap was written as zeros, since `secure_delete` missed rows that had moved to another page. SQLite 3.40 did leave 2 to 35 of 2,400 deleted rows there. But no test failed without the zeros: the bundled 3.55 writes them itself, in browsers too. So that code is gone, and the test stays.
+- A row's value was first parsed whole, so half an emoji in any field made every column null. Only the fields that columns name are parsed now.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use seamline_core::{Entry, Scope, Shape};
 use serde::Deserialize;
-use serde_json::Value as Json;
+use serde_bytes::{ByteBuf, Bytes};
+use serde_json::value::RawValue;
 
 use crate::{Derive, Error, Recipe, Schema, Source, Type, Value};
 
 const FROM_BYTES_MAX: usize = 256;
-const OWN_FIELDS: [&str; 3] = ["$value", "$count", "$member"];
+const OWN_FIELDS: [&str; 4] = ["$value", "$count", "$set", "$member"];
 
 /// An app's table. Besides its own columns it has `key`, each row's whole key.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -35,7 +36,7 @@ pub struct Column {
     /// Its affinity.
     pub kind: Type,
     /// A field, or a path such as `address.city` or `tags.0`. By default, the column's name. `$value` is a register's
-    /// whole text, `$count` a counter's sum, and `$member` a set's member.
+    /// whole text, `$count` a counter's sum, and `$set` and `$member` a set's key and one member.
     pub from: Option<String>,
 }
 
@@ -108,24 +109,53 @@ impl Table {
 impl Derive for Vec<String> {
     fn rows(&self, entries: &[Entry]) -> Vec<(usize, Vec<Value>)> {
         let row = |entry: &Entry| {
-            let json = entry.value().and_then(|value| serde_json::from_slice(value).ok());
-            (0, self.iter().map(|from| field(entry, json.as_ref(), from)).collect())
+            let text = entry.value().and_then(|value| str::from_utf8(value).ok());
+            let parts = text.map(parts_of).unwrap_or_default();
+            let column = |from: &String| match from.as_str() {
+                "$value" => text.into(),
+                "$count" => entry.count().into(),
+                "$set" => entry.member().map(|(set, _)| set).into(),
+                "$member" => entry.member().map(|(_, member)| member).into(),
+                path => at_path(&parts, path).map(value_of).into(),
+            };
+            (0, self.iter().map(column).collect())
         };
         entries.iter().map(row).collect()
     }
 }
 
-fn field(entry: &Entry, json: Option<&Json>, from: &str) -> Value {
-    fn part<'a>(json: Option<&'a Json>, name: &str) -> Option<&'a Json> {
-        match json? {
-            Json::Array(items) => items.get(name.parse::<usize>().ok()?),
-            other => other.get(name),
-        }
+/// An object's fields or an array's items. They are left as text, so that an odd one spoils no other.
+type Parts<'a> = BTreeMap<ByteBuf, &'a RawValue>;
+
+fn parts_of(json: &str) -> Parts<'_> {
+    serde_json::from_str(json).unwrap_or_else(|_| {
+        let items: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+        items.into_iter().enumerate().map(|(index, item)| (ByteBuf::from(index.to_string()), item)).collect()
+    })
+}
+
+fn at_path<'a>(parts: &Parts<'a>, path: &str) -> Option<&'a str> {
+    let part = |name: &str| parts.get(Bytes::new(name.as_bytes())).map(|part| part.get());
+    match path.split_once('.') {
+        Some((name, rest)) => at_path(&parts_of(part(name)?), rest),
+        None => part(path),
     }
-    match from {
-        "$value" => entry.value().and_then(|value| str::from_utf8(value).ok()).into(),
-        "$count" => entry.count().into(),
-        "$member" => entry.member().map(|(_, member)| member).into(),
-        path => path.split('.').fold(json, part).cloned().into(),
+}
+
+/// A number that SQLite cannot hold stays as its text, and half of a surrogate pair becomes U+FFFD.
+fn value_of(json: &str) -> Value {
+    let text =
+        || String::from_utf8_lossy(&serde_json::from_str::<ByteBuf>(json).unwrap_or_default()).into_owned();
+    let real = || json.parse().ok().filter(|real: &f64| real.is_finite() && json.contains(['.', 'e', 'E']));
+    match json {
+        "null" => Value::Null,
+        "true" | "false" => (json == "true").into(),
+        _ if json.starts_with('"') => text().into(),
+        _ => json
+            .parse()
+            .ok()
+            .map(Value::Integer)
+            .or_else(|| real().map(Value::Real))
+            .unwrap_or_else(|| json.into()),
     }
 }

@@ -90,6 +90,27 @@ fn columns_come_from_fields_and_paths_and_no_row_is_left_out() {
 }
 
 #[test]
+fn an_odd_field_spoils_no_other_and_a_member_has_its_set() {
+    let entry = |key: String, value: &str| {
+        let (mut row, dot) = (Row::default(), Dot { writer: WriterId([0; 10]), sequence: 1 });
+        row.merge(dot, &Op::Write { replaces: Vec::new(), value: value.to_owned().into() });
+        (key.clone(), vec![Entry { scope: "north".parse().unwrap(), key, row }])
+    };
+    let deep = "[".repeat(200) + &"]".repeat(200);
+    let odd = format!(
+        r#"{{"\ud83d": "\ud83d", "a": 1e400, "b": {deep}, "age": 7, "name": 123456789012345678901234567890}}"#
+    );
+    let units =
+        [entry("person/1".into(), &odd), entry(seamline_core::key::of_member("person/tags", "a"), "")];
+    let table = people().column_from("of", Type::Text, "$set").column_from("tag", Type::Text, "$member");
+    let bench = Bench::with(table, units.into_iter());
+    assert_eq!(
+        ask(&bench.path, r#"SELECT age, name, "of", tag FROM people ORDER BY key"#).unwrap(),
+        json!([[7, "123456789012345678901234567890", null, null], [null, null, "person/tags", "a"]])
+    );
+}
+
+#[test]
 fn a_bad_declaration_is_refused_with_its_reason() {
     let cases = [
         (Table { name: "a\"; DROP".into(), ..people() }, "cannot name a table"),

@@ -14,7 +14,7 @@ export interface Table {
   scope?: string;
   /** A watched shape must cover it. */
   prefix: string;
-  /** Each is the JSON field of its name, or is `from` a path such as `address.city`, or `$value`, `$count` or `$member`. */
+  /** Each is the JSON field of its name, or is `from` a path such as `address.city`, or `$value`, `$count`, `$set` or `$member`. */
   columns: Readonly<Record<string, ColumnType | { type: ColumnType; from?: string }>>;
   indexes?: readonly (readonly string[])[];
 }

@@ -21,7 +21,7 @@ class Column:
 
     type: ColumnType
     source: str
-    """A path such as `address.city`, or `$value`, `$count` or `$member`."""
+    """A path such as `address.city`, or `$value`, `$count`, `$set` or `$member`."""
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,7 @@ enum class ColumnType {
     @SerialName("real") REAL,
 }
 
-/** The JSON field of the column's name, unless it is [from] a path such as `address.city`, or `$value`, `$count` or `$member`. */
+/** The JSON field of the column's name, unless it is [from] a path such as `address.city`, or `$value`, `$count`, `$set` or `$member`. */
 @Serializable
 data class Column(val type: ColumnType, val from: String? = null)
 
