@@ -20,6 +20,11 @@ def write(device, rows):
         device.ask("commit", edits=edits[first : first + 1000])
 
 
+def without_clock(value):
+    """`commit` takes only text, and the seven bytes of the clock that end a plain order's row are none."""
+    return value if isinstance(value, str) else bytes.fromhex(value["hex"])[:-7].decode()
+
+
 def add_upgrades(desk, sale, line, count):
     """Each replaces the one before."""
     rows = {}
@@ -37,7 +42,8 @@ def test_a_payment_with_a_very_long_cashier_counts_for_its_till_before_and_after
     model, id = till.sell("model", {**BEER, "price": 1})["sale"].split("/")[-1], f"x~AAAAAA0{till.tag}"
     sync(till, office)
     rows = office.ask("fetch", keys=[f"{book}/fri/main/{model}/" for book in ("order", "stock", "gate/fri/north")])["rows"]
-    write(till, {row["key"].replace(model, id): row["value"] for row in rows} | {f"ledger/fri/main/{id}/": penny(1, not CONTROL)})
+    copies = {row["key"].replace(model, id): without_clock(row["value"]) for row in rows}
+    write(till, copies | {f"ledger/fri/main/{id}/": penny(1, not CONTROL)})
     sync(till, office)
     before = office.ask("takings", day="fri", site="north")["takings"]
     assert [(it["till"], it["total"]) for it in before] == [("till", 1)] * 2
