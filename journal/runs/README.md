@@ -11,6 +11,7 @@
 - [A check of every promise at 22ab91a1, and of the season's features](a-check-of-the-season.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [A season's operations](a-seasons-operations.md)
+- [A second reading of the changes from 70cd9337 to eca74c4c](a-second-reading-of-format-36.md)
 - [Against the first version, and against PostgreSQL](against-the-first-version.md)
 - [Against release 0.1.0](against-the-release.md)
 - [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)

@@ -76,6 +76,28 @@ def test_all_of_an_item_that_is_created_while_a_stock_scope_is_silent_sells() ->
     sell_all_of_a_new_item_without("depot")
 
 
+@mark.bug("forced-for-good")
+def test_a_new_item_passes_over_a_silent_stock_scope_once_a_forced_roots_old_voters_are_replaced() -> None:
+    def insist(*words: object) -> None:
+        until(lambda: cluster.command("cluster", *words).worked, 1)
+
+    cluster = Cluster(north=[3, 7, 8], depot=list(SOUTH), spares=[9, 10])
+    if not CONTROL:
+        cluster.kill(1, 2)
+        insist("force-seam", "tour", "--accept-selling-twice")
+        for dead in (1, 2):
+            insist("replace", dead)
+            insist("shut-out", dead)
+    insist("move", "tour", "--to", "3,7,8")
+    office = cluster.office()
+    cluster.kill(*SOUTH)
+    until(lambda: not {"4", "5", "6"} & json.loads(cluster.must("cluster", "show", "--json"))["present"].keys(), 1)
+    office.ask("create_items", scope="tour", items=[{"item": "hall", "seats": [["1A", "1B"]]}], timeout_ms=60_000)
+    assert office.syncs()
+    answer = office.offer(1, seat("1A", "hall", scope="tour"))
+    expect(result(answer) == "confirmed", str(answer))
+
+
 @mark.fixed("weekend-4")
 def test_a_till_that_has_sold_only_its_sites_items_ends_its_shift_with_no_uplink() -> None:
     cluster = Cluster(is_proxied=True, north=list(SOUTH))
