@@ -16,6 +16,8 @@ use seamline_platform::fs::{self, File, FileExt, MetadataExt};
 use crate::locks::Locks;
 
 const PATH_BYTES_MAX: c_int = 1024;
+/// A log grows by this much at a time, so that its frames are overwrites, which are joined. SQLite ignores the zeros.
+const LOG_STEP_BYTES: u64 = 256 << 10;
 const SECTOR_BYTES: c_int = 4096;
 
 #[repr(C)]
@@ -24,6 +26,7 @@ struct Opened {
     file: File,
     /// None in the VFS that takes no locks.
     locks: Option<Locks>,
+    is_log: bool,
 }
 
 static METHODS: sqlite3_io_methods = sqlite3_io_methods {
@@ -110,9 +113,15 @@ unsafe extern "C" fn open(
     let filled = file.and_then(|file| {
         let (takes_locks, inode) =
             (unsafe { CStr::from_ptr((*vfs).zName) } == LOCKING, file.metadata()?.ino());
+        let is_log = flags & ffi::SQLITE_OPEN_WAL != 0;
         let locks = takes_locks.then(|| Locks::join(inode));
         unsafe {
-            raw.cast::<Opened>().write(Opened { base: sqlite3_file { pMethods: &METHODS }, file, locks })
+            raw.cast::<Opened>().write(Opened {
+                base: sqlite3_file { pMethods: &METHODS },
+                file,
+                locks,
+                is_log,
+            })
         };
         if let Some(granted_flags) = unsafe { granted_flags.as_mut() } {
             *granted_flags = flags;
@@ -176,7 +185,12 @@ unsafe extern "C" fn read(raw: *mut sqlite3_file, buffer: *mut c_void, count: c_
 
 unsafe extern "C" fn write(raw: *mut sqlite3_file, bytes: *const c_void, count: c_int, offset: i64) -> c_int {
     let bytes = unsafe { slice::from_raw_parts(bytes.cast(), count as usize) };
-    code(unsafe { opened(raw) }.file.write_all_at(bytes, offset as u64), ffi::SQLITE_IOERR_WRITE)
+    let (Opened { file, is_log, .. }, offset) = (unsafe { opened(raw) }, offset as u64);
+    if *is_log {
+        // With less room than that, the write may still fit.
+        fs::allocate(file, 0, (offset + bytes.len() as u64).next_multiple_of(LOG_STEP_BYTES)).ok();
+    }
+    code(file.write_all_at(bytes, offset), ffi::SQLITE_IOERR_WRITE)
 }
 
 unsafe extern "C" fn truncate(raw: *mut sqlite3_file, bytes: i64) -> c_int {
@@ -207,8 +221,13 @@ unsafe extern "C" fn check_reserved_lock(raw: *mut sqlite3_file, result: *mut c_
     ffi::SQLITE_OK
 }
 
-unsafe extern "C" fn file_control(_: *mut sqlite3_file, _: c_int, _: *mut c_void) -> c_int {
-    ffi::SQLITE_NOTFOUND
+unsafe extern "C" fn file_control(raw: *mut sqlite3_file, operation: c_int, given: *mut c_void) -> c_int {
+    if operation != ffi::SQLITE_FCNTL_SIZE_HINT {
+        return ffi::SQLITE_NOTFOUND;
+    }
+    // As for a log.
+    unsafe { fs::allocate(&opened(raw).file, 0, *given.cast::<i64>() as u64).ok() };
+    ffi::SQLITE_OK
 }
 
 unsafe extern "C" fn sector_size(_: *mut sqlite3_file) -> c_int {

@@ -25,6 +25,7 @@ pub(super) struct Opened {
 #[derive(Default)]
 pub struct OpenOptions {
     creates: bool,
+    must_be_new: bool,
     truncates: bool,
     appends: bool,
 }
@@ -61,6 +62,11 @@ impl OpenOptions {
         self
     }
 
+    pub fn create_new(&mut self, must_be_new: bool) -> &mut Self {
+        self.must_be_new = must_be_new;
+        self
+    }
+
     pub fn truncate(&mut self, truncates: bool) -> &mut Self {
         self.truncates = truncates;
         self
@@ -70,7 +76,8 @@ impl OpenOptions {
         let (mount, path) = resolve(path.as_ref())?;
         let found = mount.lock().volume.find(&path);
         let node = match found {
-            Err(_) if self.creates => {
+            Ok(_) if self.must_be_new => return Err(ErrorKind::AlreadyExists.into()),
+            Err(_) if self.creates || self.must_be_new => {
                 mount.keep_spare_files();
                 mount.lock().volume.create_file(&path, now_unix_ms())?
             }
@@ -128,6 +135,10 @@ impl File {
         }
     }
 
+    pub(super) fn length(&self) -> u64 {
+        self.0.node.place.map_or(0, |place| self.0.mount.lock().volume.bytes(place))
+    }
+
     fn place(&self) -> io::Result<usize> {
         self.0.node.place.ok_or(ErrorKind::IsADirectory.into())
     }
@@ -172,7 +183,7 @@ impl Read for File {
 
 impl Write for File {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let offset = if self.0.appends { self.metadata()?.len() } else { self.0.position.load(Relaxed) };
+        let offset = if self.0.appends { self.length() } else { self.0.position.load(Relaxed) };
         self.write_all_at(bytes, offset)?;
         self.0.position.store(offset + bytes.len() as u64, Relaxed);
         Ok(bytes.len())

@@ -104,7 +104,7 @@ pub fn read_dir(path: impl AsRef<Path>) -> io::Result<std::vec::IntoIter<io::Res
 
 /// A browser charges its quota for a file's whole length.
 pub fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
-    file.set_len(file.metadata()?.len().max(offset + bytes))
+    if file.length() < offset + bytes { file.set_len(offset + bytes) } else { Ok(()) }
 }
 
 pub fn room_bytes(file: &File) -> io::Result<u64> {
