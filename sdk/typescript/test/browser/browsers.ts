@@ -3,6 +3,7 @@
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import puppeteer, { type Browser, type Page } from "puppeteer-core";
 
 export type Kind = "chromium" | "firefox";
@@ -58,6 +59,8 @@ export async function launch(kind: Kind, profile: string, { persistent = true, s
     // It leads a process group of its own.
     if (child.exitCode === null && child.signalCode === null) process.kill(-child.pid!, "SIGKILL");
     await exited;
+    // Puppeteer now puts back Firefox's own preferences, and says nothing when it has done so.
+    while (["prefs.js.puppeteer", "user.js.puppeteer"].some((backup) => existsSync(join(profile, backup)))) await sleep(10);
   };
   const visit = async (url: string): Promise<Page> => {
     if (kind === "chromium" && persistent) await browser.defaultBrowserContext().overridePermissions(new URL(url).origin, ["persistent-storage"]);

@@ -7,7 +7,7 @@ import { Cluster } from "../../src/testing.js";
 import { inBrowsers } from "./site.js";
 import type { Outcome } from "./suite/node.js";
 
-const FILES = ["store", "selling", "slips", "box-office", "payments"];
+const FILES = ["store", "selling", "slips", "box-office", "payments", "sql"];
 /** These start a process. */
 const ONLY_IN_NODE = /Node then exits/;
 
