@@ -1,8 +1,9 @@
 //! The bytes of a volume's files. A call costs a browser as much as 100 kB do, so small reads and writes are joined.
 //!
-//! Only overwrites are held back, since those need no quota, and only one run of them, which goes before any other change. So a
-//! kill still leaves all the writes up to some point, and a sync still leaves them all.
+//! Only overwrites are held back, since those need no quota. They are all of one file, and go before any other change or sync.
+//! So a kill may lose or tear only the last writes to one file, as a power cut may.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use super::Handle;
@@ -14,7 +15,7 @@ const GAP_BYTES_MAX: u64 = 64;
 
 pub(super) struct Pool<H> {
     files: Vec<Pooled<H>>,
-    unwritten: Span,
+    unwritten: Overwrites,
     read_ahead: Span,
 }
 
@@ -22,6 +23,15 @@ struct Pooled<H> {
     handle: H,
     bytes: u64,
     read_end: u64,
+}
+
+/// They come in any order: SQLite writes a page of its log, and then the header before that.
+#[derive(Default)]
+struct Overwrites {
+    place: usize,
+    /// By offset. No two overlap.
+    pieces: BTreeMap<u64, Vec<u8>>,
+    bytes: usize,
 }
 
 /// Some bytes of one file.
@@ -34,7 +44,7 @@ struct Span {
 
 impl<H: Handle> Pool<H> {
     pub fn new() -> Self {
-        Self { files: Vec::new(), unwritten: Span::default(), read_ahead: Span::default() }
+        Self { files: Vec::new(), unwritten: Overwrites::default(), read_ahead: Span::default() }
     }
 
     pub fn push(&mut self, handle: H) -> io::Result<()> {
@@ -83,14 +93,15 @@ impl<H: Handle> Pool<H> {
         let end = offset + bytes.len() as u64;
         let may_wait = end <= self.bytes(place) && bytes.len() < UNWRITTEN_BYTES_MAX;
         let held = &self.unwritten;
-        let continues = (held.place, held.offset + held.bytes.len() as u64) == (place, offset);
-        if !(may_wait && continues && held.bytes.len() < UNWRITTEN_BYTES_MAX) {
+        let last_before_end = held.pieces.range(..end).next_back();
+        let overlaps = last_before_end.is_some_and(|(start, piece)| start + piece.len() as u64 > offset);
+        if !may_wait || overlaps || held.place != place || held.bytes >= UNWRITTEN_BYTES_MAX {
             self.write_out()?;
-            self.unwritten.place = place;
-            self.unwritten.offset = offset;
         }
         if may_wait {
-            self.unwritten.bytes.extend_from_slice(bytes);
+            self.unwritten.place = place;
+            self.unwritten.pieces.insert(offset, bytes.to_vec());
+            self.unwritten.bytes += bytes.len();
             return Ok(());
         }
         let file = &mut self.files[place];
@@ -115,11 +126,15 @@ impl<H: Handle> Pool<H> {
 
     /// After a failure the bytes stay, so nothing later is written or synced without them.
     pub fn write_out(&mut self) -> io::Result<()> {
-        let Span { place, offset, bytes } = &mut self.unwritten;
-        if !bytes.is_empty() {
-            self.files[*place].handle.write(bytes, *offset)?;
-            bytes.clear();
+        let (mut pieces, mut run) = (self.unwritten.pieces.iter().peekable(), Vec::new());
+        while let Some((&start, piece)) = pieces.next() {
+            run.clone_from(piece);
+            while let Some((_, piece)) = pieces.next_if(|(offset, _)| **offset == start + run.len() as u64) {
+                run.extend_from_slice(piece);
+            }
+            self.files[self.unwritten.place].handle.write(&run, start)?;
         }
+        self.unwritten = Overwrites::default();
         Ok(())
     }
 
