@@ -5,6 +5,7 @@
 - [A birthmark where files have no creation times](a-birthmark.md)
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [A busy till](a-busy-till.md)
+- [A device in a browser](a-device-in-a-browser.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A full server, and why it stayed full](a-full-server.md)
 - [A head start for a first sync](a-head-start-for-a-first-sync.md)
