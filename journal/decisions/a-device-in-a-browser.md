@@ -33,7 +33,7 @@ The last three rows are on tmpfs. A write costs Firefox about 250 µs, and Chrom
 
 Two guesses were wrong. The log's writes were taken to be sequential, but SQLite spilled pages and then rewrote their headers. They were then taken to be appends, but SQLite writes each page before the header that precedes it. Only a trace of the offsets showed either.
 
-What is left is one thread that does all that Node spreads over three, in code that is built for size, with 14,000 messages of 4 KiB.
+On a quiet machine it then took 4.9 s in Chromium and 4.4 s in Firefox, against 0.7 s in Node. That misses the target of three times. What is left is probably one thread that does all that Node spreads over three, in code that is built for size, with 14,000 messages of 4 KiB.
 
 ## The module's size
 
