@@ -220,3 +220,20 @@ def test_an_erased_buyer_leaves_the_files_of_a_quiet_clusters_servers():
         return [file for server in cluster.servers.values() for file in files_with(name, server.data)]
 
     expect(eventually(lambda: not holders(), 120, 10), f"two minutes later the name is still in {holders()}")
+
+
+@mark.bug("lost-reservation")
+def test_an_erasure_reaches_a_reservation_that_ended_with_its_run():
+    cluster = Cluster()
+    cluster.office(arena=["14C", "14D"])
+    till = cluster.device("till", options=["--tenure", "one-run"])
+    assert till.ask("reserve", sale="north/fri/main/1", lines=[seat("14C")], customer=BUYER, wait_ms=30_000)["outcome"] == "reserved"
+    if CONTROL:
+        till.close()
+    else:
+        till.kill()
+    till.open().sync().sell(2, seat("14D"), customer=BUYER)
+    till.sync()
+    cluster.must(*ERASE_HER)
+    till.sync()
+    expect(eventually(lambda: not files_with(ADA, till.folder), 60 if CONTROL else 20), "the till's files still have the buyer")
