@@ -19,7 +19,7 @@ A model that wrote none of the code made this check, on a machine with a load of
 | the box office's model | Stricter. Its old seeds draw the same steps. |
 | `test_payments` | Two cases of mending format 35's archive gave way to its refusal. Unchanged takings are still required. |
 | `test_warehouse`, `user-3` | They follow the features: no customer is stored, and a backup may go to a pipe. |
-| the festival app's | Rewritten for devices in the browser, from 24 tests to 30, and some were merged. Only their titles and a sample were compared, and no subject was found missing. |
+| the festival app's | Rewritten for devices in the browser, from 24 tests to 30, and some were merged. Only their titles and a sample were compared, and no subject was found missing. **One is looser:** the warning before a used ticket's transfer may now be "cannot find out", as well as "already been used". |
 | `stress-2` | As strict. It copies an order's row without its clock. |
 | the rest | New fields and helpers. No trace or workload changed. |
 
