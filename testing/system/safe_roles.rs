@@ -19,7 +19,7 @@ async fn a_new_cluster_has_the_shipped_roles_beside_its_own_and_a_token_is_a_til
     output_of(&mut cluster.command("init", "new --config own.toml")).await;
     let config: toml::Table = toml::from_str(&cluster.secret("new/cluster.toml")).unwrap();
     let roles = Vec::from_iter(config["role"].as_table().unwrap().keys().cloned());
-    assert_eq!(roles, ["cashier", "clerk", "gate", "gateway", "inspector", "supervisor", "till"]);
+    assert_eq!(roles, ["cashier", "clerk", "follower", "gate", "gateway", "inspector", "supervisor", "till"]);
     assert_eq!(config["role"]["gate"]["read"][0].as_str(), Some("@home:door/"));
 
     let token = output_of(&mut cluster.command("token", "--cluster new --home north --name bar")).await;
