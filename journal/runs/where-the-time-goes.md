@@ -135,3 +135,54 @@ In both runs, the rows of the kernel and of the sync threads add up their parts'
 ## With a full server mended
 
 **The question.** On a scaled copy the overload [now ends with its cause](../decisions/a-full-server.md), but that copy showed it only with a store that was slowed on purpose. Does it end at full size too, and what is then the longest leg?
+
+One run of `eae9d8a0`, seed 6, on the same shape of cluster, for about 150 core-hours. **The rush no longer overloaded anything for long, but the death of a server in the busiest region did.** The hypervisor took more than in either earlier run: 13% from the median server, 17% from the median machine of devices, and 57% from the worst of each. So the lab says that the figures do not count, and the three runs are no benchmark.
+
+| sales, at all sites | leg, ms | floor | p50 | p90 | p99 |
+| --- | --- | ---: | ---: | ---: | ---: |
+| held: 82% | tap to answer | 10 | 27 | 113 | 643 |
+| | answer to receipt | 22 | 58 | 120 | 299 |
+| | receipt to gate | 10 | 21 | 80 | 294 |
+| | **tap to gate** | **42** | **127** | **288** | **906** |
+| claimed at the site: 7% | **tap to gate** | **64** | **252** | **563** | **1,650** |
+| claimed of the tour: 11% | **tap to gate** | **64** | **238** | **530** | **1,536** |
+
+| phase | half had finished | 90% | the last |
+| --- | ---: | ---: | ---: |
+| a site's p50, ms | 136 | 179 | 206 |
+| a site's p99, ms | 914 | 1,103 | 17,633 |
+
+| % of the time while traffic ran | the median machine | 90% | the most |
+| --- | ---: | ---: | ---: |
+| servers' machines: computing; in the kernel | 15; 20 | 19; 23 | 23; 24 |
+| idle; taken by the hypervisor | 48; 13 | 54; 38 | 66; 57 |
+| devices' machines: computing; in the kernel | 27; 25 | 32; 30 | 39; 31 |
+| idle; taken by the hypervisor | 27; 17 | 40; 45 | 46; 57 |
+| **a server's store thread, of one core** | **49** | **64** | **78** |
+| of that: merging; seams; devices; cuts; sending | 17; 8; 9; 5; 5 | 23; 15; 13; 9; 6 | 30; 19; 18; 10; 7 |
+
+| | this run | limit |
+| --- | ---: | ---: |
+| violations | 0, **but not proven** | 0 |
+| edits a second | **59,626** | 60,000 |
+| the worst 5 s of a server's death, p99 | **129 s** | 1 s |
+| the rush: winners' p99; losers', ms | **1,301; 1,427** | 500; 100 |
+| false refusals in trade; in the rush, % | **5.2; 53** | 1 |
+| sales that were left pending, apart from the two sites that were cut off | 16,124 | |
+| for each sale: servers' CPU, ms; writes, kB; links, kB | 2.8; 37; 12.9 | |
+
+**Not proven** means that two final reads failed, which left 5,700 sales and the count of leaked units unread. One office lost its connection for a moment, and the lab did not ask again. Why it lost that is not known. All that was read agreed.
+
+**Why the last were last.** The four slowest sites are the four of the busiest region. Its server 2 was killed from 170 to 210 s, and its server 3 lost 63% of its time to the hypervisor.
+
+| those four sites, by time | to 160 s, with the rush | 160 to 240 s | 240 to 300 s | after trade had stopped |
+| --- | ---: | ---: | ---: | ---: |
+| sales left pending | under 100 | 15,600 | 3 | |
+| pending sales settled | under 100 | 1,900 | 6,100 | 7,500 |
+
+- **The loop is gone.** The rush left next to nothing pending, and after 240 s new sales were answered again.
+- **A region with one server dead and one starved cannot carry its load.** That lasted 25 s longer than the death.
+- **Pending sales then drain at about 25 a second for each site,** so half waited until trade had stopped. So did half of those at one of the two sites that were cut off. We suspect that they are served behind live claims, and have not traced it.
+- The median site's p99 is again the lab's: half of its slowest sales waited on one machine of devices.
+
+What stands in the way is now, in order: how slowly pending sales settle under load, the one store thread, false refusals in a rush, and the 58 ms to a second disk, which no change has moved.
