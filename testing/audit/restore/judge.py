@@ -14,6 +14,11 @@ from ..verdict import Verdict
 ALARMS_OF_LOSS = {"lost_history", "lost_sale", "double_spend"}
 
 
+def undated(missing: list[Json]) -> list[Json]:
+    """A till that was put back is connected, so its last contact moves on between two listings."""
+    return [{field: value for field, value in it.items() if field != "last_contact_unix_s"} for it in missing]
+
+
 def read(paths: list[Path]) -> list[Json]:
     return list(read_lines(*paths))
 
@@ -130,7 +135,7 @@ class Judge:
             self.given_up |= self.own[missing["subject"]] & lost & ~self.backed_up
 
     def on_accepted(self, entry: Json) -> None:
-        is_as_shown = entry["stage"] == "accepted" and entry["missing"] == self.shown_to_operator
+        is_as_shown = entry["stage"] == "accepted" and undated(entry["missing"]) == undated(self.shown_to_operator)
         self.verdict.expect("the flag gives up what the operator was shown", is_as_shown, entry)
 
     def on_alarms(self, entry: Json) -> None:
