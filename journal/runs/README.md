@@ -7,6 +7,7 @@
 - [A check of every promise at 635fd0bc, after the season](a-check-after-the-season.md)
 - [A check of every promise at 7ae7b907, on a crowded machine](a-check-before-the-redesigns.md)
 - [A check of the promises at c36a108c, with far hosts and leases](a-check-of-far-hosts-and-leases.md)
+- [A check of the promises at 9ff6fb0d, with payments, SQL and lost regions](a-check-of-payments-sql-and-lost-regions.md)
 - [A check of the last fixes, from 05bf0ab9 to ea26dad6](a-check-of-the-last-fixes.md)
 - [A check of every promise at 22ab91a1, and of the season's features](a-check-of-the-season.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
