@@ -59,6 +59,7 @@
 - [A check of every promise at 149ab285](the-last-check.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)
 - [The peak, and a region that is away, with chains](the-peak-and-a-region-with-chains.md)
+- [The peak, and three seeds with a region down](the-peak-and-three-owed-seeds.md)
 - [Where the root's report, and the bytes between servers, go](the-roots-report-and-the-links.md)
 - [The wait for rights, and the refusals](the-wait-for-rights.md)
 - [A verdict at full size](verdict-at-full-size.md)
