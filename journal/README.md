@@ -7,7 +7,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 | --- | --- |
 | [decisions](decisions/README.md) | Why each part is the way that it is |
 | [runs](runs/README.md) | Measurements and checks, with their commits and seeds |
-| [bugs](bugs/README.md) | One file for each bug: how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) has those that are open. |
+| [bugs](bugs/README.md) | One file for each bug: how it showed, its cause, its fix and its test. [The README](../docs/known-issues.md) has those that are open. |
 
 ## A reading order, by topic
 

@@ -45,7 +45,7 @@ The numbers are those of [the promises](../../docs/promises.md). Sources are fil
 
 ## Those exceptions today
 
-This part is not frozen. *Allowed* means by the product's description. What is *impossible* or *accepted* is under [What cannot be promised](../../docs/limits.md), and each *bug* under [Known bugs](../../README.md#known-issues), with its expected failure.
+This part is not frozen. *Allowed* means by the product's description. What is *impossible* or *accepted* is under [What cannot be promised](../../docs/limits.md), and each *bug* under [Known bugs](../../docs/known-issues.md), with its expected failure.
 
 | # | is | why, or the test |
 |---|---|---|

@@ -14,7 +14,7 @@ The later two commits change only how the console and the command line list thos
 | | `soak` | 241064308 | 1 of 1 | |
 | | `tickets` with the default restore: 1,897 edits came back | 241064309 | 1 of 1 | |
 | | the outside scripts, one for each bug | | 142 of 142 | |
-| | those for real networks and phones | | 10 of 14 | [known issues](../../README.md#known-issues): captive portals, live backups, scanners that type, and deposits |
+| | those for real networks and phones | | 10 of 14 | [known issues](../../docs/known-issues.md): captive portals, live backups, scanners that type, and deposits |
 | | the outside attacks | | 29 of 31 | the stated limits: dead lanes, and a dead voter with a restart |
 | | the simulator, in all 21 themes | from 241064308 within each theme, in chunks of 48 | 16,319 of 16,320 | seed 4241064767 |
 | | the same with `--upgrade` | 15 from 241069308 within each theme | 315 of 315 | |
