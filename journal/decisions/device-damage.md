@@ -28,3 +28,9 @@ uploaded. So they keep their dots, and each lost group gets an empty stand-in, w
 
 **The key.** We flipped 300 random bits, one at a time, in the database of a till with 400 offline sales, and salvaged each. At first 16 flips destroyed the block with the
 device's key, so that nothing could be uploaded. With a second copy at the far end of the keys, none did: 127 flips were harmless, and the other 173 kept at least 376 groups.
+
+## What a salvage keeps and waits for
+
+A group that no server has is on the disk twice, so it is lost only if both copies are damaged. That holds for the first 32 MiB of such groups, which is some tens of thousands of sales. A full disk or a power cut can leave one copy, and so do a salvage, a restore of the cluster and an earlier release. Groups after a lost one are kept, and memos may be damaged like any row. The key has a further copy in `device.key`.
+
+A salvaged device's uploads wait until all hosts of its home are in touch, since one may have a group that the device has lost. If the home has ever moved or been forced, all other servers but one must be in touch too. If the home has a far host, so must most members.

@@ -36,3 +36,11 @@ After two disks went back, a *doubt* stopped grants until every till had been he
 ## Cost
 
 After two disks go back, no site gets a cut until somebody acts. Tills sell what they hold. Each server reads one more row in each step.
+
+## What counts as proof, and for how long
+
+A device proves a loss with a bookmark that a server has signed. A revoked or expired device proves nothing. A cut is not `missed` while two or more members are away and one of them wrote it, since any partition looks like that, so its device waits. `cluster recovery` reports a doubt once every server that is present has stopped.
+
+A server names a device that has started over until that server's first restart after a day. The cluster records the loss too, and that alarm lasts until it is acknowledged.
+
+The first host to meet two decisions with one number stops the cluster, whether or not a doubt has ended. If servers of an earlier release met both, the cluster stops as soon as one of those hosts is upgraded. A decision that is too old to check opens no doubt if the scope's other hosts have all run since before it was written, since their disks cannot have gone back.

@@ -42,3 +42,13 @@ At first every note, transfer and erasure scanned them all. This is one run on a
 A record's key is a hash that includes its date, so no lookup can find a sale's. An eraser has the order, and goes by its markers alone. A dateline also slows a bulk erasure: one device delivered 124 groups a second with them, and 184 without.
 
 An archived sale gets no dateline, since only a stray note can still come for it. One that a sale got in the books stays after its archive. Hosts could remove it, but its group merges once, so none could add it again.
+
+## The rules in full
+
+- **Matching.** Fields match apart from case, spacing, invisible characters, and a keyboard's digits, apostrophes and hyphens. A `matching` that is `null`, or has no field or a blank one, is an error. A name without its stamp must fit just one sale, on the servers and in that day's archives together, or nothing of that name is erased.
+- **Later rows.** Hosts also erase the confirmation of an abandoned sale. Notes and transfers that are made after the erasure are kept. Clocks decide which is which if their device has not synced since the erasure, or if the sale is archived.
+- **Declined sales** name nobody on the servers, so `--matching` has tills forget the buyers of all declined sales.
+- **Archives.** The directory's file `archives` remembers them across a restore. A till keeps its own takings until `forget_day`, and its edits while it has room, and `erase` reaches those through the archive.
+- **A restore** repeats the erasures in the directory's file `erasures`. `erase` and a whole `backup` fail if they cannot update that file. A later erasure comes back only with the device that made it, or with the till that sold.
+- **Devices.** A gateway's files keep the details while another program reads its `changes.db`. A revoked device that calls blanks its delivered edits, but not its outbox, the rows that it watched, or sales that had been pending.
+- **Quarantine.** A restore from before an `accept` or a `discard` brings those uploads back. A discarded upload that has the details loses all its contents. If that discard is undone, that upload and the till's later ones wait for the till.

@@ -33,3 +33,7 @@ A release of frozen units also needs every quarantine, and no server has them al
 - A sale that reaches a server after the census, and before the seam decides, is like any that is still on its till. `--accept-selling-twice` is for those.
 - A `discard` is still an order that the root takes unconditionally. Its command takes the census, since only that knows of the flag.
 - `reinstate` does not merge a quarantine, and now says what stays there. To accept it unasked would take unsealed rights on trust, which an upload does not.
+
+## When a census fails
+
+It fails after 5 seconds, or after 20 if a server in touch is only behind. For one device, only pairs of servers with a host of its home count, unless that home has ever moved. The `release` request can be retried under the same key. It is also `unavailable` while a sale of the item waits in any quarantine, or at a seam with no leader. A device's bare name then means the one that the servers in reach know, so an operator gives the id if a copy of the directory may have used that name.

@@ -54,3 +54,7 @@ A folder is deleted only when the later edits alone fill the room, which is when
 We first meant `sync` to wait for every former id after a restore. One whose old site is out of reach would then have stalled it for good, which the word of a backup used to prevent. Now the root's `$moved/` row does, which any device may read by a whole id.
 
 A former id that has expired or was discarded follows no erasure, as with any such device. It used to be deleted for that, if a backup had it. It now stays, since it can be reinstated.
+
+## The room
+
+Kept edits may take a third of the free disk space, or 128 MiB if that is more. With under 48 MiB free a device keeps fewer, down to 4 MiB. A former id whose edits were deleted for lack of room stays absent in a recovery.

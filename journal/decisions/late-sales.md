@@ -26,3 +26,18 @@ Listing every booked unit in a second row failed the test that bounds the readin
 - One loan lists at most 32,768 moved units. Units that pay more of its debt are withdrawn, so the report's stock is lower, and their refund frees nothing.
 - The report does not show an unpaid debt. After a restore the alarm for more tickets than stock does.
 - The root hands a stock scope about a megabyte of debts in the decision that creates their item. The keeper could lend before any more arrive.
+
+## The rule, case by case
+
+A sale is late after a restore, lost history or a release, or if its till handed the right back and was then put back to an old copy.
+
+| the sale is of | so |
+| --- | --- |
+| a unit that is free or frozen | That unit counts as sold. |
+| a seat that has been lent or sold again | `DoubleSpend` names the seat. It stays off sale until both have given it back. |
+| a seat that the map lacks, or that is withdrawn | The seat counts as sold once you add it. |
+| a counted unit that is out again after a restore or lost history | `DoubleSpend` is raised, as for a seat, and another unit is frozen until one of the two gives it back. |
+| a counted unit that is lost or withdrawn, or is out again after `cluster release` | Any free unit counts as sold in its place. |
+| an item that you have created again as the other kind, seats for a count or the reverse | The same. After a restore an alarm names the ticket, since it shows the wrong kind of place. |
+
+If no unit is free for one of the last two, the item has a debt. Sales of lost stock that arrived below format 35 become debts when the cluster is raised, unless that stock had been added again. `release-frozen` leaves one counted unit frozen for each that was sold twice.

@@ -56,3 +56,16 @@ The way out is a force, which raises an alarm if the lost decisions turn up. A s
 The same notes had let `replace` shut a dead server out although a member had restarted since it last heard from it. That now takes `shut-out`.
 
 **Tests.** `testing/cases/test_forces.py` and `testing/system/unsafe_commands.rs`.
+
+## What a forced seam answers
+
+A leader cannot tell the other side of a force from dead servers. So in two cases it says `none_now` in place of `sold_out` or `seat_taken`, and `unavailable` of an item or a seat that it lacks. Pending sales that it cannot meet stay pending.
+
+- More than half of the members are silent, and one of those has the scope.
+- Its seam has ever been forced, and two members are silent. After a second force, one is enough. Replacing the dead servers ends that.
+
+A forced seam sells at once. It changes no stock, and books no refund, until 2.5 s after more than half of the members have heard of the force. If the command is interrupted, the voters finish the force once all are up. The command repeats, from the operator's directory, any orders about devices that the force would lose.
+
+An agreed order survives a force, unless two members that had it have lost their disks, or a server was falsely vouched for, or was rolled back with its memory. A site that such an order had added is then lost with its rows.
+
+If the old voters' decisions turn up, the seam stops granting what they lent. Refunds, hand-backs, additions and withdrawals of both sides stand, and so do seats that were put back. An addition that reached both sides with one key counts once. A unit that one side withdrew stays if the other lent it.

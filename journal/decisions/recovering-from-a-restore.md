@@ -66,3 +66,17 @@ A device whose late groups are in quarantine gets no cut until they are accepted
 - A till that lies, or went back with its whole disk, counts as back. If two copies of a till ran after the backup and only the original returns, nothing knows of the other.
 - With an old copy of the directory, a command's later change is not named. Nor is a stock change by a library of format 34, if that app is updated before it calls, or by a device that is closed before its full disk has room.
 - After lost history without a restore, late groups still show in the order in which their devices call.
+
+## What earlier releases leave on the roll
+
+- An app of format 33 or 34 cannot say whether it has lost edits, so it is `old_library` if it called a server of an earlier build.
+- An app that was updated after the backup is `unrecorded`. The old app may have changed stock or followed a `--go-back`. If it was of 0.1.0, it may have been put back or started over, and it kept only the last 4 MiB of what it had delivered.
+- A device has a `gap` if it gave edits up at a `--go-back` that the backup predates. So does one that dropped edits because a later backup had them, while it and its server ran an earlier release.
+- Commands of 0.1.0 and 0.2.0 noted no changes. So a backup from when any server still took them always lists a lost change, and waits for revoked tills.
+- A token that 0.1.0 made is `unlisted` if the backup lacks it.
+
+## What a restore takes from the directory
+
+Rulings since the backup are lost, except the revocations, discards, shut-outs, reinstatements and roles that `cluster.toml` has. If that file is of a later incarnation than the backup, a reinstated device is revoked again, and `restore` names it. The recovery's flag first repeats each `accept` that the directory has made since the backup, and fails while the site of one has no host.
+
+The record that a token was used is lost, and its device is enrolled again when it calls. That is why no token from before the restore enrols anybody.
