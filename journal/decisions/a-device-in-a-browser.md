@@ -54,3 +54,7 @@ Optimizers that shrink the module make its download larger, since they undo the 
 
 - A sale takes three flushes. A device whose rights end with its run needs no witness, and could take one.
 - Browsers delay a WebSocket that follows failed ones: Chromium by up to 5 s, and Firefox by half as much again each time, which we followed to 6 s. A different URL does not avoid that. Asking by `fetch` until a server answers might.
+
+## A sale
+
+With `scripts/bench-browser` on 32 AMD EPYC cores, a saved sale's p50 was 1.6 ms in Node, 4.0 in Chromium 156 and 9 in Firefox 153. Those are medians of three runs, whose worst were 2.1, 5.1 and 10. The module was 2.55 MB with gzip.

@@ -73,3 +73,11 @@ The run with a rise of 30 ms had starved servers, so the lab does not count it. 
 - **That a short lock was as good as none.** While the desk sells it holds the lock nearly always. The HTTP threads slept on it, and each hand-over cost both sides a wake-up. Making those looks at the desk, in batches, gained more than all else.
 - **That refusals would gather into groups by themselves.** The runtime ran the writer straight after each one. It now waits 4 ms while an earlier group awaits its receipt.
 - **That payments could all take the same time, or none.** Each gateway then gets 750 confirmations at once, and at 0.6 ms each the last waits half a second. That is still so. The lab's payments take 1 to 3 s.
+
+## The lease as built
+
+After eight refusals of one item in a row, the gateway keeps a lease on what its server knows of that item, and renews it every 25 ms. The lease ends with its server's own, with the connection, and after any pause. New stock and refunds wait for it, so `sold_out` and `seat_taken` are as true as from the seam. Without a lease, every refusal costs a claim.
+
+Seats that are reserved and not yet confirmed are `none_now`. So is a seat that has come back, for up to a round trip and 50 ms. A repeat of a reservation that was made always hears of that reservation, or of its sale. A reservation that a lease refuses does not count towards the requests under way.
+
+In the first quarter of a second at 12,500 requests a second, more claims are under way than there are places, and about a third of those requests get a 503.

@@ -24,3 +24,15 @@ Each of these has two histories that leave the device with the same disk and the
 
 - **K14,** a blind write that loses to a clock far ahead. Promise 36 covers what the writer could see, and it neither watched nor fetched the key. The two writes are concurrent, and promise 37 then *requires* that the later clock wins. Both values are kept (promise 16).
 - **K37,** a plain read that lags what has arrived. Promise 14 covers saved edits and what was shown before, and such a read has both. Showing unsynced rows would break it at a power cut.
+
+## The waits of a restored till
+
+A restored or salvaged till recalls its forgotten sales as soon as it has a server. From then on it refuses their retries offline too. `Till::recall_sales`, and `sync` in JSON lines, wait up to 6 s for that. Until then, each sale asks about its own name:
+
+| the sale | if its server has not answered |
+| --- | --- |
+| is known to have a stock limit | It is `InDoubt` at the end of its wait, or after 1.5 s if that is later. |
+| has no known limit, or is from the till's own rights while the till is not catching up | It outlasts its wait. It waits for a connection until 6 s after the till was opened, up to 6 s for its server, and for as long as the till is catching up. The other servers get half its wait, but 1.5 to 6 s. |
+
+With no answer, and on a day that it was told to forget, the till sells a retry again. If its counter went back, another basket or customer under an old id is a new sale.
+If a pending sale was abandoned, or was settled by a disk that the till has since been restored over, the till goes by the order, and needs a server unless it watches that order.

@@ -10,3 +10,11 @@ Like any write, a closing is saved when the call returns, and holds at seams onc
 **Deleting** is a seam's decision, and only with every unit free. The unit numbers are not used again, so no old right or code can name a unit of the new item.
 
 **`import` does not guess at money.** `45.00` is 4500. A bare `45` could be either, so it needs `--decimals`.
+
+## When a till lacks a listing
+
+- Another site's listing is fetched for each sale, as is the home's until it first arrives. A till renews the listings that it has saved at each sale and `sync`. A `hold` whose listing cannot be had is refused.
+- A line with no price fails as `unavailable` after `wait_ms`, or after one second if that is longer. A counted line with neither `admits` nor `days` is refused.
+- A pending sale waits until each of its listings has been fetched afresh, and is declined if one says `closed`. A line that was rung up with no listing takes `admits` and `days` from its listing as the sale is confirmed. Any other line keeps its terms.
+- A role that may not read `catalog/` sells by what each line says.
+- A till hands back what it had stocked up on as soon as it hears that the item is `on_demand`. A hold stays.

@@ -34,3 +34,16 @@ quote that never closes, which swallowed later items into a seat map. Both are n
 With one stray cell, an ods file of 1.6 kB took 7.5 GB and 7.5 s, and an xls file of 6 kB took 1.6 GB. Each is now refused in 0.03 s and 20 MB.
 
 A range of letters that passes I or O is refused, since many halls leave those out. `A1 -A20` was two seats, and `1-1 - 1-20` or a range with a minus sign was one.
+
+## What is read, and what is refused
+
+| part | rule |
+| --- | --- |
+| the header | It needs `scope`, `item`, and `stock` or `seats`, in any order and case, within the first 100 lines. |
+| a CSV file | Commas, semicolons, tabs or bars separate its cells. UTF-16 needs a byte order mark. A line with more cells than the header is refused, and so are two unquoted cells that may be one stock or price, as in `2,500,12`. |
+| a workbook | A merged cell holds for each of its rows, and hidden rows are read. A number is refused unless its cell shows just that number: not rounded, not a percentage other than a tax rate, and with no digit, point or minus sign that the format adds. An ods cell must show it in the digits 0 to 9, and not as `15.000`. A cell that the spreadsheet has turned into a date or a number is refused. |
+| a stock | It may have thousands separators. `5.000` is refused unless the prices have decimal commas. `5,000` needs prices with decimal points, or a comma-separated file with no decimal commas. |
+| a price | It has the decimals of its `currency`. A sign must fit that currency, or be the file's only one. With `--decimals 2`, `45` is 4500. With 3, `1,250` is refused if commas separate the cells, or if another price has a decimal point. |
+| a tax rate | `20`, `20%` and `5,5 %` are read, and `0.2` is refused. |
+| days | Spaces or commas separate them, and `2027-07-30` is one name. A day needs quotes if it has a capital, or looks like a range or another form of date. |
+| seats | Spaces or commas separate labels. `A1-A20`, `14A-14F` and `1..20` are ranges. `1-20` is refused, and so is `Royal Box` without quotes. A range of letters must be split at I or O. |

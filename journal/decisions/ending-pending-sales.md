@@ -14,3 +14,10 @@ the pending version, so a confirmation is concurrent with it, and wins, just as 
 
 **A false `held_by_others`.** A till that restarted between a grant and its settling handed that right back at once, since no basket needed it yet. Its new claim then
 met its own loan, and the sale was declined although nobody else held the seat. Hand-backs now wait until the pending sales have had their turn.
+
+## What a pending sale waits for
+
+- It does not wait for units on a till that is offline, since that till may have sold them and may never come back. It does wait until the refunds that its own till has made or seen have reached the seam.
+- If its item has been closed, it is declined as `Closed`, even if its till holds the units. Its row says `NotAllowed`, which older devices can read.
+- The closure's edits, the spending and the outcome are one group, so each settles once.
+- A restored copy leaves the pending sales that it finds as they are, until it has heard from every host of its home and read their rows, watched or not. If its role may not read them, its server says only whether each is settled or gone. A copy from before a pending sale was made never settles it.

@@ -25,3 +25,9 @@ Now one gate's second exit of the same places within a minute never moves. That 
 An exit that was scanned at two gates, or twice at a slow one that had seen the entry, followed by an entry at a gate that had heard of nothing, looks like two visits. That holder counts as outside, and can get in once more, as anybody can who has an exit scanned and stays.
 An admission by an older gate does not say what it saw, so no exit moves past it. Older gates go by the clocks, as before.
 A return by an offline entrance whose clock is slow by more than the visit looks exactly like a second person's entry, and is flagged as one.
+
+## The order of scans
+A scan comes after all that its gate had seen, whatever clock a forger gave those. Otherwise the gates' clocks decide, and then the ids. An exit that would end no stay comes after the next entry whose gate had not seen it.
+One gate's second reading of an exit within a minute is the same exit, and so is another gate's within half an hour. An exit by name also counts for those whom that gate did not see come in.
+
+An entry on an old code is flagged if the clocks put it after the transfer or upgrade, unless the till that made that change had seen the entry. That till asks its server for half a second. The place is inside all the same.

@@ -56,3 +56,9 @@ The audit twice timed it at over 12 s, but by the file's last write, which later
 A third fresh seed was not run.
 Nothing has run on a radio or a phone, so the cost in airtime and battery is unknown. Hints flow even while the uplink is up, which leaves no gap when it fails.
 A gate gets each hint from several neighbours. Sending the bytes along a tree, and only names elsewhere, would save most of the 9 MB a second.
+
+## Addresses, and a revoked neighbour
+
+Link-local addresses of IPv6 will do. A device that lacks the address that it was given still opens, and finds its neighbours once it has that address. If another program has its port, it takes any other, which `ready` shows.
+
+After a revocation on site, the hints that gates already have from that device count until a server tells them of the revocation. From then on, only what the device had uploaded counts.

@@ -32,3 +32,10 @@ So `export` enrols a device and pages through one `read`. The same data, as rows
 Schemathesis 4.32 was run on every route but the endless stream. It reported 6 valid requests as wrongly rejected: five named a scope that does not exist, which a schema cannot rule out,
 and one wrote a price as `58744.0`, which JSON Schema calls an integer and the gateway does not. Both stay. With that check off, 2,771 cases found no server error and no answer outside the description.
 Few of its refunds named a real sale.
+
+## Where answers are kept
+
+An answer is the row `gateway/NAME/KEY` in the gateway's home, with a `/` or `%` in the name written as `%2F` or `%25`. It is in the same group as its sale, or is written just after a change to stock. Up to 256 refusals share a group.
+The row is JSON, compressed with zstd if it has over 16 KiB, which the largest orders need. A refusal that was given without `--forget-refusals-after` never expires.
+
+The catch-up at a start brings back every key that got a 200, and any 202 that reached a server. In that wait, a server whose disk was emptied counts as silent until it has caught up with every other.

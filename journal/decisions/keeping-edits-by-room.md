@@ -41,6 +41,8 @@ The ballast is taken again once 64 MiB are free. Until then a second filling can
 
 ## Former ids
 
+A moved device keeps its earlier edits and its old key in a folder named `former-ID`, and connects under that id too. So it can offer those edits after a restore, and `sync` then waits for that, unless the restored backup has the move. An id that is not among the latest four is visited at each open, after a restore or an erasure, and daily.
+
 | option | verdict |
 | --- | --- |
 | All stay open | The fewest states. But a touring till would have a connection for every site that it has seen. |

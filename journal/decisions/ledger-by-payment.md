@@ -12,3 +12,10 @@ A payment for another day's or site's order is read from the copy that the takin
 A copy has no `added` or `ended`, since repeating those would double the largest row of a refund.
 
 CSV files begin with a byte order mark. Pipes get none: a program reads those, and many take the mark for part of the first column's name.
+
+## The form of the files
+In JSON lines, `--orders` writes each order as `order` shows it, `--ledger` and `--accounts` write `{"sale","ledger"}`, and `--rows` writes each row as `read` shows it.
+
+In CSV, lists and objects are JSON in their cells, and an order with no lines has one record. A raw row has `value_hex` in place of a `value` that is not UTF-8, and any `hidden` ends its `others`.
+Text that starts with `=`, `+`, `-`, `@` or `'`, after any spaces, gets a `'` in front, so that a spreadsheet does not run what a till wrote. Numbers are left as they are.
+Each record of an order repeats its customer and notes, up to 32 MiB in all. Further records say under `broken` that they lack them.

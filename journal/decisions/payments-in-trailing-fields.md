@@ -84,3 +84,10 @@ These are from a busy machine, with three servers on it and a build at `opt-leve
 | Python | 3.5; 3.2 ms | 40; 54 ms |
 
 A plain sale took a till 280–299 µs of CPU, against 234–256 before. Other changes to the device are in that. By callgrind, looking up the site's currency is 2.8% of a plain sale's instructions, and its whole answer in JSON 3.5%. A correction takes 2–4 ms. A site's takings of 20,000 full sales take 44–69 ms at first, and of plain ones 26–43.
+
+## What format 35 sees
+
+- Its till sees prices less every discount, and pays those back. Its payments name no currency and no tax, so its refunds do not lower the day's `tax`.
+- Its takings leave tips out. From upgraded servers they have only the site's commonest currency, and count the rest as `unreadable`.
+- Its `export` calls a split `cash+card`, and knows no tip, tax or currency. Its `archive` is refused a day with any of those or a correction, and it opens no such archive.
+- It pays back full prices if an order has a negative line. If the ledger then does not add up, that shows as `overpaid`, and *ended twice* is raised.

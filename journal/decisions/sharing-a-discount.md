@@ -24,3 +24,9 @@ An earlier release can also take a negative line back at its full price. Only th
 **A wrong guess.** The ledger took a partial credit divided by its places for the credit of each. With odd pennies that showed a penny as overpaid, so it now adds the credits up.
 
 **Tests.** The cases `discount-1` to `discount-3`, and the properties in `shares.rs`.
+
+## The arithmetic
+
+Each line in turn costs its share of the total that is left, rounded down. A line's tax is rounded once, half a penny up. Its places share both, and the first get the odd pennies.
+
+If three cups are brought back at −2 each beside a water of 3, the sale takes −3, and refunds of its lines pay −3 and 0. Only a negative line's share stays with a place through an upgrade, so that upgrade costs the difference of the prices.

@@ -58,3 +58,13 @@ It reuses its key, so that nothing has to be saved before the token is spent, an
 ## What judges it
 
 The checker's rules took the new cases in, and `workloads/gates.toml` drives them under faults. The simulator does not run the ticket layer, whose stamps and clocks are not seeded. It judges only that a device which knows that it is revoked confirms nothing.
+
+## The chain of signatures
+
+A code is capitals and digits, and starts with `SL1:`. The till signs it with its own key. Its badge has the till's id, home, role and public key, signed by the server that enrolled it, whose key the cluster's authority has signed.
+The badge is also *endorsed* by a secret key in the till's token, which the authority has signed and no server sees. Every device can check all five signatures with what it got when it enrolled. So neither a server's key nor a used token can make a code by itself.
+
+- Once the enrolling server is shut out, a gate that has heard so takes its badges only from devices that enrolled there, or whose enrolment a restore may have lost. It says `revoked` to any other.
+- A revoked signer's code is good only if the list has the sale, and the signer made that sale itself or reprinted it before a move. Reprints that an earlier release's move put on the lists outlast the old id. Revoking a moved device's old id needs `--accept-refusing-tickets` once the server that is asked has heard of the move, and `revoke --on-site` asks no server.
+- A gate says `forbidden` if the signer's role may not put tickets on its list, or if the list lacks the line and the role may not sell the item. So a till refuses such a reprint or transfer as `rejected`. A gate takes the word of a role that is newer than its last sync, and judges any other by what it last heard.
+- The old code of a transfer or an upgrade is `left` at an exit only if it was not also refunded, and nobody is inside on the new one.

@@ -41,3 +41,13 @@ A thousand sales made 2,079 syncs with tables, and 2,074 without. A sale's media
 - The filter of `orders` was first named `id`, which JSON lines took for the request's own.
 - Each page's unused gap was written as zeros, since `secure_delete` missed rows that had moved to another page. SQLite 3.40 did leave 2 to 35 of 2,400 deleted rows there. But no test failed without the zeros: the bundled 3.55 writes them itself, in browsers too. So that code is gone, and the test stays.
 - A row's value was first parsed whole, so half an emoji in any field made every column null. Only the fields that columns name are parsed now.
+
+## Over the books
+
+These are medians of three runs of `testing/timings/sql.py`, with 200,000 sales, on an AMD EPYC without LTO. Building the tables took 3.6 s and 131 MB, and a sale took 2.5 ms with tables or without.
+
+| ms | Python | TypeScript | JSON lines |
+| --- | ---: | ---: | ---: |
+| a page of orders | 1.2 | 1.0 | 1.0 |
+| sales by hour and item | 251 | 269 | 273 |
+| an answer of 10,000 rows | 57 | 58 | 38 |

@@ -31,3 +31,20 @@ The name alone cannot tell a retry from a counter that went back, and `confirmed
 ## Cost
 
 Each reservation leaves one more memo until `forget_day`, and so does each sale of a restored till. That till's first sale in a stall reads the stall's orders. While the servers do not answer, each of its questions waits up to 6 s.
+
+## When a sale is in doubt
+
+A till asks the servers about a name that it never reserved, and about its own from before a restore, a salvage or `forget_day`. If no host has the sale and not all have answered, `confirm` and `cancel` are `unavailable`. They are also `in_doubt` in these cases:
+
+| the case | what to do |
+| --- | --- |
+| The day is archived. | Look in the archive. |
+| Another device made the reservation, or may have, even one that this device replaces. | Ask that device. |
+| Another sale has that id. | Give the whole name. |
+| The name has no stamp, the till remembers no reservation under it, and its role may not read `$device/`, as `till` and `cashier` may not. Another till of its name may have confirmed it. | Give the whole name. |
+| A sale that a restore took has lost its customer to an erasure. | Use a new name for a new sale. |
+| The disk failed as the sale was saved. | Open the device again. |
+
+A name with no stamp means the till's last reservation under that id. `cancel` fails just as `confirm` does, except that it answers `"cancelled":false` where `confirm` says `ended` or `lost`.
+
+A restored till can also answer `in_doubt` to a `sell` or a `reserve`. If it has yet to hear what it had sold, repeat the request. If it had sold those lines under that name to a customer with other details, read the order that the message names.

@@ -42,3 +42,7 @@ The objection in the table does not apply: no honest device adds to this sum onc
 - If a device frees a seat and leaves no row, nothing records who did. The alarm names the ticket's seller, and says that another may be to blame.
 - A ticket whose rows are on servers that [are not in step](../bugs/tickets-6-partition-blames-a-till.md) is not judged until they are.
 - It remembers a million grants at a time. Each further million is another walk over the orders. It has not been run on books of that size.
+
+## How long an alarm lasts
+A flaw counts only if it shows on servers that have caught up with each other. During a partition the far scope is listed as not searched, and all other tickets are still judged.
+A refund freezes the units of a grant from before a restore. So **stock without order** then lasts while their item has frozen units, or until the device is discarded.

@@ -35,3 +35,16 @@ Events for gates and tills are worked out from the changed rows alone, without a
   paused for 40 s part of the way through, it took 67 s.
 
 **Since then** keys have gained [stamps](ticket-stamps.md), and the ledger's row a till and a time. That page has the new sizes.
+
+## Further rules of the books
+
+- **A stamp** is six characters for the device's run, a count within that run, and six for the device. Lines, scans and notes get stamps too, so the shipped roles can let each device create only its own keys. An upgrade's `new_line` and a scan's id guard against retries as a sale's id does.
+- **A note** whose sale is unknown or ambiguous is kept under `<id>~/note/…`. A list of orders leaves such notes in an entry of their own if they take over 2 KiB and more than eight sales have the name. An `orders` event then names the sale without its stamp.
+- **A tour-wide item's sale** is in the seller's site, so that only three servers apply it. A sale is on a gate list for each of its days.
+- **A refund** of more than eight lines, or of several on very many days, writes one `end` row, which names the rest.
+- **An upgrade's line** is on the basket's gate lists and on those of its own days. If it has more units than the places that it takes over, the rest get large random numbers. A neighbour's hint does not carry that line. Until a server brings it, a refund of the whole order fails as `unavailable`, and one that names the other lines works.
+- **A correction** writes two `pay` rows. A payment for an order of another day or site is also copied to `ledger/<day>/~/<stamp>`, in the paying till's site.
+- **A payment's till** is named in a [byline](../../crates/core/src/byline.rs), which the server checks against the till's certificate. A payment with no byline is booked to `~TAG`, after the tag in its key. Takings, exports and alarms look that tag up in the site's enrolments, if the role may read `@home:$device/`. Readers shorten a cashier or a tender of over 64 bytes to its start, `…` and a digest.
+- **Empty fields** at the end of a row, or of an order's line, are left out, so a new field costs nothing until it is used.
+- **A lost sale** also makes an order `broken` if that has the refund of a lost upgrade. In Rust, `lost_sales` finds such sales among any rows. On the list of a day that only an upgrade is for, it takes a server to tell, unless the gate also watches the sale's own day. Offline, such an entry is merely not `listed`.
+- **A transferred line's upgrades** repeat its `holder` in answers, up to 4 MiB in one order. Further ones have an empty `holder`, and `holder_on`.
