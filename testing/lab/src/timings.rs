@@ -32,6 +32,8 @@ pub struct HostTimings {
     pub setup_s: f64,
     /// From the end of traffic until the last of the final reads was answered.
     pub closing_s: f64,
+    /// How often a final read was asked for again.
+    pub repeated_reads: u64,
     /// How far this host's clock may have been from the first host's, after correction.
     pub clock_uncertainty_s: f64,
     /// What had to be scaled down.

@@ -27,6 +27,7 @@ use crate::workload::Cause;
 use crate::world::{Catalog, DeviceIndex, ItemIndex};
 use driver::Driver;
 pub use gateway::CONNECTIONS_PER_GATEWAY;
+pub use output::is_unavailable;
 use output::{HeldBy, Rights, items_in};
 pub use queue::Queues;
 pub use terminal::Terminal;

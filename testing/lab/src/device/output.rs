@@ -2,6 +2,7 @@
 //!
 //! Gates print most of the lines, so names are borrowed from the line and never copied.
 
+use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -33,10 +34,23 @@ pub(super) struct Output<'a> {
     pub scans: Vec<(&'a str, &'a str)>,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 pub(super) struct Failure {
     pub code: String,
     pub message: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.code, self.message)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+/// Whether a call failed because its device said that no server had answered.
+pub fn is_unavailable(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Failure>().is_some_and(|failure| failure.code == "unavailable")
 }
 
 /// What came of a sale, a refund, an upgrade, a scan or a note.

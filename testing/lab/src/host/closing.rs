@@ -1,10 +1,13 @@
 //! After traffic has stopped: lets the fleet come to rest, and takes the final reads that `testing/check/README.md`
 //! asks for.
 //!
-//! Nothing here judges. A read that fails is reported and left out, and the checker then finds the gap.
+//! Nothing here judges. A read that its device could not get from a server is repeated a few times, and the record has
+//! every attempt. An `ok` is never asked for again, so no wrong answer can be replaced by a better one. A read that fails
+//! in any other way, or every time, is reported and left out, and the checker then finds the gap.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -15,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Host;
-use crate::device::DeviceHandle;
+use crate::device::{DeviceHandle, is_unavailable};
 use crate::world::{COUNTER_PREFIX, Device, Job, Node, ROOT, TODAY, World};
 
 /// The final reads are taken this long after traffic stops at the latest, whether the fleet is at rest or not.
@@ -28,6 +31,8 @@ const CLOCKS_APART_MAX: Duration = Duration::from_millis(250);
 const READ_PATIENCE: Duration = Duration::from_secs(120);
 const READ_PROGRESS_BYTES_MIN: u64 = 1 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(1800);
+/// The pause before each repeat of a read. Together they give a device time for several attempts to connect.
+const REPEAT_PAUSES_S: [u64; 5] = [1, 2, 4, 8, 16];
 const SLOW_READ: Duration = Duration::from_secs(10);
 const READS_AT_ONCE: usize = 32;
 /// Where each office says that its server has all that its devices saved.
@@ -124,7 +129,7 @@ impl Host {
     async fn look_for_mending(&self, office: &DeviceHandle) {
         for scope in scopes_of(&self.venue.world, office) {
             let request = json!({"op": "fetch", "scope": scope, "keys": [MENDED_KEY], "digest": true});
-            match office.call_unrecorded(request).await {
+            match self.insist(async || office.call_unrecorded(request.clone()).await).await {
                 Ok(found) if found["count"] == 0 => {}
                 Ok(_) => self.venue.recorder.mended(scope),
                 Err(error) => self
@@ -167,11 +172,28 @@ impl Host {
         self.board.meet(&name).await
     }
 
+    /// Repeats a read that was `unavailable`, and counts each repeat for the report.
+    async fn insist<T>(&self, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+        for pause_s in REPEAT_PAUSES_S {
+            match attempt().await {
+                Err(error) if is_unavailable(&error) => {
+                    self.venue.say(format_args!("asking again in {pause_s} s: {error:#}"));
+                    self.repeated_reads.fetch_add(1, Ordering::Relaxed);
+                    sleep(Duration::from_secs(pause_s)).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        attempt().await
+    }
+
     async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
         let reads = stream::iter(reads).map(async |(device, request)| {
             let delivered_bytes = || self.venue.proxy.bytes_delivered_to(Node::Device(device.index));
             let (began, op) = (Instant::now(), request["op"].clone());
-            let outcome = while_progressing(device.ask(request), READ_PATIENCE, delivered_bytes).await;
+            let attempt =
+                async || while_progressing(device.ask(request.clone()), READ_PATIENCE, delivered_bytes).await;
+            let outcome = self.insist(attempt).await;
             if began.elapsed() > SLOW_READ {
                 let name = &self.venue.world.fleet[device.index].name;
                 self.venue.say(format_args!("{op} took {:.0?} at {name}", began.elapsed()));

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -93,6 +94,8 @@ struct Host {
     devices: BTreeMap<DeviceIndex, DeviceHandle>,
     /// The processes that a fault has put out of reach for good, so far.
     away: watch::Sender<BTreeSet<Node>>,
+    /// How often a final read has been asked for again, so far.
+    repeated_reads: AtomicU64,
     timings: HostTimings,
 }
 
@@ -159,6 +162,7 @@ impl Share {
             servers,
             devices,
             away: watch::Sender::default(),
+            repeated_reads: AtomicU64::default(),
             timings,
         };
 
@@ -200,6 +204,7 @@ impl Host {
         self.direct(earliest_start_unix_s).await?;
         self.close().await?;
         self.timings.closing_s = self.venue.clock.now_s() - self.venue.world.workload.duration_s;
+        self.timings.repeated_reads = self.repeated_reads.load(Ordering::Relaxed);
 
         let left_over = self.board.measure_offset(&self.venue.clock).await?;
         self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;

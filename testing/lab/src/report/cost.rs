@@ -36,6 +36,7 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     report.note_figure("disk_written_mb_per_s", written.map(|bytes| bytes / BYTES_PER_MB / run.duration_s()));
     report.note_figure("setup_s", worst(run.hosts.iter().map(|host| Some(host.setup_s))));
     report.note_figure("closing_s", worst(run.hosts.iter().map(|host| Some(host.closing_s))));
+    report.note("final_reads_repeated", run.hosts.iter().map(|host| host.repeated_reads).sum::<u64>());
     report.note_figure(
         "clock_uncertainty_ms",
         worst(run.hosts.iter().map(|host| Some(host.clock_uncertainty_s * 1e3))),

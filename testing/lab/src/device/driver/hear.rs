@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use serde_json::value::RawValue;
 
@@ -81,7 +81,6 @@ impl Driver {
             (None, Some(failure)) if failure.code != "bad_request" || may_be_unknown => Err(failure),
             _ => bail!("the device and the lab disagree about JSON lines"),
         };
-        let explain = |Failure { code, message }| anyhow!("{code}: {message}");
         match (purpose, answer) {
             (Purpose::Action { number, sale, lines }, answer) => {
                 if !answer.as_ref().is_err_and(|failure| self.refund_again(number, sale, lines, failure)) {
@@ -94,14 +93,14 @@ impl Driver {
                 self.note_answer(number, sale, failed, now_s)?
             }
             (Purpose::Call(reply), answer) => {
-                drop(reply.send(answer.map(ToOwned::to_owned).map_err(explain)))
+                drop(reply.send(answer.map(ToOwned::to_owned).map_err(Into::into)))
             }
             (Purpose::Dialect, Err(failure)) => self.dialect.learn(&failure),
             (Purpose::StartUp | Purpose::Dialect, Ok(_)) => {}
             (Purpose::StartUp, Err(failure)) => {
                 // After a restart in mid-run a server may well be out of reach. At the first start, it is not.
                 if let Some(reply) = self.awaiting_idle.take() {
-                    let _ = reply.send(Err(explain(failure)));
+                    let _ = reply.send(Err(failure.into()));
                 }
             }
             (Purpose::Brace(cause), Ok(ok)) => {
