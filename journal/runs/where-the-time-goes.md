@@ -186,3 +186,7 @@ One run of `eae9d8a0`, seed 6, on the same shape of cluster, for about 150 core-
 - The median site's p99 is again the lab's: half of its slowest sales waited on one machine of devices.
 
 What stands in the way is now, in order: how slowly pending sales settle under load, the one store thread, false refusals in a rush, and the 58 ms to a second disk, which no change has moved.
+
+## Through gateways, with a region down
+
+**The question.** Gateways have met a rush only beside six servers, and a region has been down only among twelve, with little data. At full size, does a rush through a gateway in each of ten regions meet the limits that the tills' rush missed? And when a region dies under the whole load, can its far hosts take its tills in on top of their own work, and do its servers catch up within 15 s? One machine cannot say, since it carries a sixth of the fleet, and these costs grow with each server's load. The smallest cluster that carries the fleet is that of the earlier runs.

@@ -89,6 +89,39 @@ fn servers_run_on_a_host_and_a_core_of_their_own_and_the_figures_come_before_the
 }
 
 #[test]
+fn gateways_and_an_outage_are_measured_across_hosts() {
+    let directory = tempfile::tempdir().unwrap();
+    let lab = |arguments: &[&str]| lab(directory.path(), arguments);
+    let world = include_str!("gateways.toml").replace("servers = 3", "servers = 6");
+    let outage = "[[fault]]\nat_s = 12\nfor_s = 8\nkind = \"kill\"\ntarget = \"region\"\n";
+    let workload = world.replace("duration_s = 10", "duration_s = 24") + outage;
+    std::fs::write(directory.path().join("web.toml"), workload).unwrap();
+    let network = rand::random_range(1..255);
+    let [devices, servers] =
+        [2, 4].map(|host| format!("127.2.{network}.{host},127.2.{network}.{}", host + 1));
+    let prepare = ["prepare", "web.toml", "--hosts", &devices, "--server-hosts", &servers, "--into", "plan"];
+    assert!(lab(&prepare).status().unwrap().success());
+    let parts = ["0", "1", "2", "3"];
+    let running =
+        parts.map(|index| lab(&["host", "plan", "--index", index, "--record", index]).spawn().unwrap());
+    assert_eq!(running.map(|mut host| host.wait().unwrap().success()), [true; 4]);
+
+    assert!(lab(&["merge", "--report", "out.json"]).args(parts).status().unwrap().success());
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.path().join("out.json")).unwrap()).unwrap();
+    assert_eq!(report["flash_sold"], 1.0);
+    for key in [
+        "flash_1_confirmed_p99_ms",
+        "outage_receipt_p99_ms",
+        "other_regions_p99_ms",
+        "outage_visible_s",
+        "hosted_fault_window_p99_ms",
+    ] {
+        assert!(report[key].as_f64().is_some_and(|it| it < f64::MAX), "{key} is {}", report[key]);
+    }
+}
+
+#[test]
 fn an_interrupted_run_leaves_no_process_and_no_disk() {
     let (directory, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let arguments = ["run", WORKLOAD, "--report", "out.json", "--scratch", scratch.path().to_str().unwrap()];

@@ -33,6 +33,7 @@ pub struct Report {
     pub served_p99_ms: Figure,
     pub scan_to_gate_p99_ms: Figure,
     pub fault_window_p99_ms: Figure,
+    pub hosted_fault_window_p99_ms: Figure,
     pub outage_receipt_p99_ms: Figure,
     pub other_regions_p99_ms: Figure,
     pub outage_visible_s: Figure,

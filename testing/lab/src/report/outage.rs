@@ -6,7 +6,7 @@ use super::arrivals::{first_sightings, timed_gates};
 use super::figures::Figure;
 use super::{Arrivals, Report, Run, percentile_ms, worst};
 use crate::timings::Action;
-use crate::workload::Harm;
+use crate::workload::{Fault, Harm};
 use crate::world::{ActionId, Kind, Node};
 
 /// Receipts are judged in spans of this length, so that a long outage does not hide its first seconds.
@@ -17,11 +17,8 @@ const ELECTION_S: f64 = 5.0;
 pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let (mut receipts_ms, mut others_ms, mut visible_s) = (Vec::new(), Vec::new(), Vec::new());
     for (fault, struck) in run.world.workload.faults.iter().zip(run.targets()) {
-        let stops = fault.harm.kills() || matches!(fault.harm, Harm::Pause | Harm::Isolate);
-        let sites = &run.world.fleet.sites;
-        let is_dark = |site: &usize| sites[*site].hosts.iter().all(|&it| struck.contains(&Node::Server(it)));
-        let (dark, others): (Vec<_>, Vec<_>) = (0..sites.len()).partition(is_dark);
-        if !stops || dark.is_empty() {
+        let (dark, others) = dark_and_other_sites(run, fault, struck);
+        if dark.is_empty() {
             continue;
         }
         let outage = fault.at_s..fault.until_s(run.duration_s());
@@ -40,6 +37,26 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     report.outage_receipt_p99_ms = Figure(worst(receipts_ms));
     report.other_regions_p99_ms = Figure(worst(others_ms));
     report.outage_visible_s = Figure(worst(visible_s).map(|wait_s| wait_s.max(0.0)));
+    report.hosted_fault_window_p99_ms = Figure(hosted_fault_window_p99_ms(run, arrivals));
+}
+
+/// The sites all of whose hosts a fault stops, and the rest.
+fn dark_and_other_sites(run: &Run, fault: &Fault, struck: &[Node]) -> (Vec<usize>, Vec<usize>) {
+    let stops = fault.harm.kills() || matches!(fault.harm, Harm::Pause | Harm::Isolate);
+    let sites = &run.world.fleet.sites;
+    let is_struck = |site: usize| sites[site].hosts.iter().all(|&it| struck.contains(&Node::Server(it)));
+    (0..sites.len()).partition(|&site| stops && is_struck(site))
+}
+
+/// The fault windows without the sites of each one's outage, whose sales can reach no gate until it ends.
+fn hosted_fault_window_p99_ms(run: &Run, arrivals: &Arrivals) -> Option<f64> {
+    let faults = run.world.workload.faults.iter().zip(run.targets());
+    let on_servers = faults.filter(|(fault, _)| fault.target.is_server());
+    worst(on_servers.zip(run.fault_windows()).flat_map(|((fault, struck), window)| {
+        let window = window.start..window.end.min(run.duration_s());
+        let (_, hosted) = dark_and_other_sites(run, fault, struck);
+        hosted.into_iter().map(move |site| arrivals.worst_span_at(site, &window))
+    }))
 }
 
 /// The sales and scans that a site's devices confirmed in an outage, or that it caught without a receipt.

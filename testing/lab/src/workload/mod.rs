@@ -272,6 +272,7 @@ mod tests {
             "brightwater",
             "sellout",
             "season",
+            "season-web",
             "slow-disks",
             "doors-open",
             "region-cut",

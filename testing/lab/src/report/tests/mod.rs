@@ -142,6 +142,8 @@ fn an_outage_is_judged_by_its_worst_seconds_and_its_last_sale() {
     let report = run.report();
     let figures = [report.outage_receipt_p99_ms, report.other_regions_p99_ms, report.outage_visible_s];
     assert_eq!(figures.map(rounded), [Some(3000.0), Some(200.0), Some(3.0)]);
+    let windows = [report.fault_window_p99_ms, report.hosted_fault_window_p99_ms];
+    assert_eq!(windows.map(rounded), [Some(62_000.0), Some(2000.0)]);
     assert_eq!(empty_run().report().outage_receipt_p99_ms.0, None);
 }
 
