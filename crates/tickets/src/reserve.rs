@@ -158,8 +158,7 @@ impl Till {
     /// charge then. If the disk fails and the sale may yet be saved, that is [`Error::InDoubt`].
     ///
     /// A till that may have forgotten the sale, or did not reserve it, asks the servers. That gives [`Error::NameInUse`] if the
-    /// sale stands, [`DeviceError::Offline`] if they do not answer, and [`Error::InDoubt`] if they cannot tell. Keep the charge
-    /// after any of these.
+    /// sale stands, and [`Error::InDoubt`] if they do not answer or cannot tell. Keep the charge after either.
     pub async fn confirm(&self, sale: &SaleName, confirmation: Confirmation) -> Result<Receipt, Error> {
         self.confirm_with(sale, confirmation, |_, _| Ok(())).await
     }
