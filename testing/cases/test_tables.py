@@ -2,8 +2,8 @@
 
 from pytest import mark
 
-from cases.rig import NEW, V35, Cluster, expect
-from cases.rig.disks import full, noise, small_disk
+from cases.rig import BEER, NEW, V35, Cluster, eventually, expect
+from cases.rig.disks import files_with, full, noise, small_disk
 
 COUNT = "SELECT count(*) FROM notes"
 
@@ -39,3 +39,17 @@ def test_tables_have_what_an_older_release_did_in_between_and_page_through_its_o
     orders = [order for page in pages for order in page["orders"]]
     expect(len({order["sale"] for order in orders}) == 8, str(orders))
     expect([order["time_ms"] is None for order in orders] == [False] * 3 + [True] * 5, str(orders))
+
+
+@mark.fixed("tables-after-going-back")
+def test_an_app_that_goes_back_keeps_no_erased_name_in_its_tables() -> None:
+    till = Cluster.at_format_35().device("supervisor")
+    till.ask("declare_books", days=["fri"])
+    sale = till.sell(1, BEER, customer={"name": "Ada Lovelace"})["sale"]
+    assert len(till.sync().ask("orders")["orders"]) == 1
+    assert any("device.tables" in name for name in files_with("Ada Lovelace", till.folder))
+    till.close().binary = V35
+    assert till.open().ask("erase", sale=sale)["people"] == 1
+    till.sync()
+    is_erased = eventually(lambda: not files_with("Ada Lovelace", till.folder), 60, 0.5)
+    expect(is_erased, f"the name is still in {files_with('Ada Lovelace', till.folder)}")

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
+use seamline_core::Format;
 use seamline_device_store::table_files;
 use seamline_platform::task::spawn_slow;
 use seamline_platform::time::Instant;
@@ -136,11 +137,16 @@ impl Tables {
     }
 
     /// Ends every query, and leaves a file that has nothing which the device has dropped. Call it while the replica is open.
+    ///
+    /// It leaves none while the app may still go back to format 35, which would erase nothing from it.
     pub async fn close(self: &Arc<Self>) {
         let is_first = self.closed_at.set(Instant::now()).is_ok();
         let _turns = self.turns.acquire_many(QUERIES_AT_ONCE).await;
         let close = |tables: &Self| {
             let mut file = tables.lock_file();
+            if tables.shared.lock().open_replica().is_ok_and(|replica| replica.format() < Format::V36) {
+                return tables.delete(&mut file);
+            }
             tables.mending(&mut file, |file| tables.catch_up(file)).ok();
             *file = None;
         };
