@@ -56,9 +56,9 @@ On any other day, a trial showed two faults. Format 35's `archive` added euros t
 
 An archive with such payments also has another title, so that the earlier command cannot finish one that this release began. Its `erase` and `export` refuse that file too.
 
-## What an earlier till still gets wrong
+## What an earlier till got wrong
 
-It sells and refunds offline from the same rows as any other, so no server can refuse it just then.
+It sells and refunds offline from the same rows as any other, so no server can refuse it just then. We first left both faults open, for the reasons below. [A second look](exact-money-at-old-tills.md) closed them, and took the odd pennies out of the trailing fields.
 
 | fault | option | why not |
 | --- | --- | --- |

@@ -2,8 +2,10 @@
 
 import csv
 import json
+import random
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from pytest import mark
@@ -19,11 +21,12 @@ south,beer,unlimited,,6.00,"5,5 %",eur
 tour,shirt,100,,25.00,20,GBP
 """
 SPLIT = [{"tender": "cash", "amount": 1000}, {"tender": "card"}]
+POUNDS = "".join(row for row in CATALOG.splitlines(keepends=True) if not row.startswith("south"))
 
 
-def shop(**layout: object) -> Cluster:
-    cluster = Cluster(south=[1, 2, 3], **layout)  # type: ignore[arg-type]
-    cluster.load(CATALOG).must()
+def shop(catalog: str = CATALOG, **layout: object) -> Cluster:
+    cluster = Cluster(**{"south": [1, 2, 3], **layout})  # type: ignore[arg-type]
+    cluster.load(catalog).must()
     return cluster
 
 
@@ -110,7 +113,7 @@ def test_a_restored_till_pays_back_no_tip_that_it_may_have_corrected() -> None:
 
 
 def test_a_till_of_the_last_release_pays_back_what_each_place_cost() -> None:
-    cluster = shop()
+    cluster = shop(POUNDS)
     new, old = till_of(cluster, "supervisor", "new"), till_of(cluster, "supervisor", "old", binary=V35)
     gate = cluster.gate(binary=V35)
     lines = [{"item": "arena", "seats": ["A1", "A2", "A3"], "discount": 499}, {"item": "book", "count": 2}]
@@ -139,9 +142,9 @@ def test_a_till_of_the_last_release_pays_back_what_each_place_cost() -> None:
     assert cluster.alarms() == []
 
 
-@mark.bug("odd-pennies")
+@mark.fixed("odd-pennies")
 def test_a_till_of_the_last_release_pays_back_a_discounts_odd_pennies() -> None:
-    cluster = shop()
+    cluster = shop(POUNDS)
     new, old = till_of(cluster, "supervisor", "new"), till_of(cluster, "supervisor", "old", binary=V35)
     sold = new.sell(1, {"item": "beer", "count": 3}, discount=99 if CONTROL else 100)
     sync(new, old)
@@ -150,11 +153,138 @@ def test_a_till_of_the_last_release_pays_back_a_discounts_odd_pennies() -> None:
     expect(paid == sold["total"], f"an order that took {sold['total']} pays back {paid}")
 
 
-@mark.bug("old-till-currencies")
+@mark.fixed("odd-pennies")
+def test_both_releases_pay_back_the_same_for_each_place_of_any_discounted_order() -> None:
+    cluster, draw = shop(POUNDS), random.Random(7)
+    new, old = till_of(cluster, "supervisor", "new"), till_of(cluster, "supervisor", "old", binary=V35)
+    twins = []
+    for number in range(40):
+        items = [f"item-{index}" for index in range(number % 4 + 1)]
+        lines = [BEER | {"item": item, "price": draw.randint(1, 999), "count": draw.randint(1, 5)} for item in items]
+        discount = draw.randint(1, sum(it["price"] * it["count"] for it in lines))
+        twins.append([new.sell(f"{number}{twin}", *lines, discount=discount) for twin in "ab"])
+    sync(new, old)
+    for one, other in twins:
+        places = range(1, 1 + sum(it["count"] for it in one["lines"]))
+        by_old = [old.ask("refund", sale=one["sale"], places=[place])["total"] for place in places]
+        by_new = [new.ask("refund", sale=other["sale"], places=[place])["total"] for place in places]
+        expect(by_old == by_new and sum(by_old) == one["total"], f"{one['total']} is paid back as {by_old}, and as {by_new}")
+    sync(old, new)
+    assert {(it["ledger"]["balance"], it["ledger"]["overpaid"]) for it in new.books().values()} == {(0, 0)}
+    assert cluster.alarms() == []
+
+
+def test_a_line_that_a_discount_splits_keeps_its_seats_its_codes_and_its_retries() -> None:
+    cluster = shop(POUNDS)
+    desk, gate, old_gate = till_of(cluster, "supervisor"), cluster.gate(), cluster.gate("old-gate", binary=V35)
+    lines, terms = [{"item": "arena", "seats": ["A1", "A2", "A3"]}, {"item": "beer", "price": 0}], {"discount": 100, "codes": True}
+    desk.hold("arena", seats=["A1", "A2", "A3"])
+    shutil.copytree(desk.sync().close().folder, "copy")
+    reserved = desk.open().ask("reserve", sale="north/fri/main/1", lines=lines, discount=100)
+    sold = desk.ask("confirm", sale=reserved["sale"], codes=True)
+    sync(desk, gate, old_gate)
+    for answer in (reserved, sold, desk.order(sold["sale"])):
+        shown = [(it["line"], it["price"], it["total"], it.get("seats") or None) for it in answer["lines"]]
+        assert shown == [("1", 4500, 8934, ["A1", "A2"]), ("2", 4500, 4466, ["A3"]), ("3", 0, 0, None)]
+    assert [gate.offline().scan({"codes": [it]}) for it in sold["codes"]] == ["admitted"] * 3
+    assert old_gate.scan({"codes": sold["codes"][2:]}) == "admitted"
+    assert [(it["total"], it["tax"]) for it in records(cluster, "orders")] == [("8934", "1489"), ("4466", "744"), ("0", "0")]
+
+    shutil.rmtree(desk.close().folder)
+    shutil.copytree("copy", desk.folder)
+    repeat = desk.open().sync().offer(1, *lines, **terms)["error"]
+    assert (repeat["code"], repeat["state"]) == ("conflict", "confirmed"), repeat
+    desk.ask("transfer", sale=sold["sale"], places=[3], to={"name": "Bo"})
+    paid = [desk.ask("refund", sale=sold["sale"], **part) for part in ({"lines": ["1"]}, {"places": [3]})]
+    assert [(it["total"], it["tax"]) for it in paid] == [(8934, 1489), (4466, 744)]
+    assert desk.ask("void", sale=desk.sell(2, {"item": "beer", "count": 3}, discount=100)["sale"])["total"] == 1430
+
+    most = [{"item": "beer", "count": 2}] * 256
+    assert "two lines of one" in desk.offer(3, *most, discount=1)["error"]["message"]
+    assert len(desk.sell(3, *most[1:], discount=1)["lines"]) == 256
+
+
+def is_kept_out(till: Device) -> bool:
+    return bool(till.status("barred") == "expired")
+
+
+@mark.fixed("old-till-currencies")
 def test_a_till_of_the_last_release_adds_no_pounds_to_euros() -> None:
-    till = till_of(shop(), "cashier", home="south", binary=NEW if CONTROL else V35)
+    till = Device("till", binary=NEW if CONTROL else V35).open("--token", shop().token("till", "cashier", "south"))
+    until(lambda: is_kept_out(till) or till.attempt("catalog").get("items"))
     sold = till.offer(1, {"item": "beer"}, {"scope": "tour", "item": "shirt"})
     expect("error" in sold, f"6.00 EUR and 25.00 GBP come to {sold.get('total')}")
+
+
+@mark.fixed("old-till-currencies")
+def test_a_till_of_the_last_release_is_shown_no_second_currency_and_still_delivers() -> None:
+    cluster = shop(POUNDS, south=[4, 5, 6])
+    old, gate = till_of(cluster, "supervisor", "old", binary=V35), cluster.gate(binary=V35)
+    office, south = cluster.device("operator", "office", "south"), till_of(cluster, "supervisor", "south", "south")
+    old.hold("arena", seats=["A1"])
+
+    def probe() -> list[Json]:
+        """It reads the other site's listing all the while."""
+        answers = []
+        while not is_kept_out(old) and len(answers) < 2000:
+            answers.append(old.offer(f"p{len(answers)}", {"item": "beer"}, {"scope": "south", "item": "wine"}, wait_ms=0))
+        return answers
+
+    with ThreadPoolExecutor() as pool:
+        probing = pool.submit(probe)
+        office.ask("set_item", item="wine", price=700, unlimited=True, currency="EUR")
+        office.ask("set_item", scope="north", item="book", price=1200, currency="EUR")
+        sync(office, south)
+        mixed = [it for it in probing.result() if "error" not in it]
+    expect(not mixed, f"pounds and euros are added up: {mixed[:1]}")
+    euros = south.sell(1, {"item": "wine"})["sale"]
+    south.sync()
+    for op, more in (("refund", {}), ("upgrade", {"to": {"item": "beer"}})):
+        expect("error" in old.attempt(op, sale=euros, **more), f"an order in euros has its {op} in pounds")
+    expect(old.sell(1, {"item": "beer"}, {"item": "book"})["total"] == 510 + 999, "it has seen a price in euros")
+
+    ticket = old.sell(2, seat("A1"), codes=True)
+    until(lambda: not old.status("unreceived_groups"))
+    assert ticket["sale"] in cluster.confirmed()
+    assert gate.sync().scan(ticket) == "admitted"
+    until(lambda: "since there are several currencies: 1" in cluster.command("status").said, 0.5)
+    assert "an update" in cluster.command("status", "devices").said
+    cluster.restart(1, 2, 3)
+    old.close().open()
+    until(lambda: is_kept_out(old))
+    old.update().sync()
+    assert "priced in EUR" in old.offer(3, {"item": "beer"}, {"item": "book"})["error"]["message"]
+    assert old.ask("refund", sale=euros)["currency"] == "EUR"
+    assert cluster.alarms() == []
+
+
+def test_import_brings_no_second_currency_while_it_knows_of_an_old_till() -> None:
+    cluster = shop(POUNDS)
+    old, spare = (till_of(cluster, "cashier", name, binary=V35) for name in ("old", "spare"))
+    cluster.gate(binary=V35)
+    spare.close()
+    cluster.load(POUNDS).must()
+    refused = cluster.load(CATALOG)
+    assert not refused.worked and "north/old, north/spare" in refused.said, refused.said
+    assert old.sync().ask("catalog", scope="south")["items"] == []
+    old.update().sync()
+    cluster.must("cluster", "revoke", spare.id)
+    cluster.load(CATALOG).must()
+
+
+def test_a_mistyped_currency_sells_nothing_and_can_be_taken_back() -> None:
+    cluster = shop(POUNDS)
+    office, old = cluster.office(), till_of(cluster, "cashier", "old", binary=V35)
+    assert "has not heard of the currency GPB" in office.offer(1, BEER, currency="GPB")["error"]["message"]
+    office.ask("set_item", item="book", currency="GPB")
+    until(lambda: is_kept_out(old))
+    office.ask("set_item", item="book", currency="GBP")
+    office.ask("commit", edits=[{"scope": "tour", "remove": "catalog/$currencies/GPB"}])
+    office.ask("set_item", scope="tour", item="$currencies/EUR", price=1, unlimited=True)
+    office.ask("set_item", item="book", price=1000)
+    until(lambda: not is_kept_out(old))
+    sync(office, old)
+    assert old.sell(1, {"item": "book"})["total"] == 1000
 
 
 def day_of_payments(cluster: Cluster) -> Callable[[], Json]:
@@ -233,7 +363,7 @@ def test_two_currencies_are_never_added_up() -> None:
     assert code(till_of(cluster, "cashier", home="south").offer(3, shirt | {"price": 2500})) == "rejected"
     sync(north, south)
     assert south.ask("refund", sale=pounds["sale"], lines=["1"])["currency"] == "GBP"
-    old = cluster.device("supervisor", "old", "south", binary=V35)
+    old = cluster.device("inspector", "old", "south", binary=V35)
     sync(south, old)
     for whose in ({}, {"site": "south"}):
         assert code(south.attempt("takings", day="fri", **whose)) == "bad_request"
@@ -331,7 +461,7 @@ def test_exports_the_console_and_an_archive_give_tenders_tips_and_tax_apart() ->
     desk.ask("correct", sale=wrong[0], tender="card", tip=40)
     takings = desk.sync().ask("takings", day="fri", site="north")
     assert drawers(takings) == {"cash": (1000 - 480 + 510, 0), "card": (1399 + 510, 141)}
-    assert takings["taxes"] == [{"rate": 0, "total": 960, "tax": 0}, {"rate": 20, "total": 1979, "tax": 330}]
+    assert takings["taxes"] == [{"rate": 0, "total": 959, "tax": 0}, {"rate": 20, "total": 1980, "tax": 330}]
 
     ledger = records(cluster, "ledger")
     flat = [{"tender": it["tender"], "total": int(it["amount"]), "tips": int(it["tip"])} for it in ledger]
@@ -340,7 +470,7 @@ def test_exports_the_console_and_an_archive_give_tenders_tips_and_tax_apart() ->
     assert sum(tax["total"] for it in ledger for tax in json.loads(it["taxes"] or "[]")) == takings["total"]
     columns = ("price", "discount", "order_discount", "total", "tax_rate", "tax")
     lines = [tuple(it[name] for name in columns) for it in records(cluster, "orders") if it["sale"] == sale]
-    assert lines == [("510", "10", "100", "1439", "20", "240"), ("999", "", "100", "960", "0", "0")]
+    assert lines == [("510", "10", "100", "1440", "20", "240"), ("999", "", "100", "959", "0", "0")]
 
     def shown() -> object:
         trade = cluster.console("/api/trade")

@@ -125,7 +125,8 @@ def test_postgresql_matches_the_takings_through_kills_an_erasure_and_an_archive(
     north.ask("correct", sale="north/sat/main/ada", tender="voucher")
     until(lambda: matches(postgres, desks), 0.5)
     assert "Byron" not in run(postgres.programs / "pg_dump", "-d", postgres.url).must()
-    assert postgres.rows("SELECT count, total, tax FROM seamline.lines WHERE item = 'pie'") == [[3, 2099, 350]] * 2
+    pie_lines = postgres.rows("SELECT count, total, tax FROM seamline.lines WHERE item = 'pie' ORDER BY sale, line")
+    assert pie_lines == [[2, 1400, 233], [1, 699, 117]] * 2
 
     cluster.must("erase", "south/sat/main/ada")
     cluster.must("archive", "fri.archive", *FRIDAY)

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use crate::Reporter;
 use crate::config::ClusterDirectory;
-use crate::{errand, progress};
+use crate::{errand, old_tills, progress};
 
 const ITEMS_PER_READ: usize = 64;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,8 +54,9 @@ pub async fn run(
     let (creation, command) =
         (create(&catalog, &device, *dry_run, reporter), format!("seamline import {}", file.display()));
     let directory = ClusterDirectory(cluster);
-    let outcome = if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, &device).await)
-    {
+    let outcome = if let Err(error) = old_tills::check(&catalog, &device, &directory).await {
+        Err(error)
+    } else if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, &device).await) {
         creation.await
     } else {
         directory.noting(command, &device, creation).await

@@ -20,6 +20,7 @@ pub mod export;
 pub mod import;
 pub mod init;
 mod lists;
+mod old_tills;
 mod operator;
 mod progress;
 pub mod release_frozen;

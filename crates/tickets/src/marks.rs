@@ -39,17 +39,23 @@ impl Marks {
 
     /// There is no customer if that has been erased.
     pub fn of_order(gate: &GateList, lines: &[Line<Purchase>], customer: Option<&Customer>) -> Self {
-        let basket = Vec::from_iter(lines.iter().filter(|line| line.id.is_of_basket()));
+        let basket = lines.iter().filter(|line| line.id.is_of_basket());
+        let basket = Vec::from_iter(basket.map(|line| &line.detail));
+        // A repeat has the lines as they were rung up, before a discount split one.
+        let rung_up = Vec::from_iter(basket.chunk_by(|_, next| next.share.is_split_off));
         let mut marks =
-            Self::of_head(gate, basket.len(), customer.unwrap_or(&Customer::new()), customer.is_some());
+            Self::of_head(gate, rung_up.len(), customer.unwrap_or(&Customer::new()), customer.is_some());
         marks.extend(customer.is_none().then(|| mark(ERASED)));
-        for (index, sold) in basket.into_iter().map(|line| &line.detail).enumerate() {
+        for (index, parts) in rung_up.into_iter().enumerate() {
+            let sold = parts[0];
             let item = sold.item().map(|(scope, item)| (scope, composed(item)));
-            marks.insert(mark((index, "item", item, sold.count())));
+            let count = parts.iter().map(|part| part.count()).fold(0, u64::saturating_add);
+            marks.insert(mark((index, "item", item, count)));
             marks.insert(mark((index, "price", sold.full_price())));
             marks.insert(mark((index, "admits", sold.admits)));
             marks.insert(mark((index, "days", BTreeSet::from_iter(sold.days_at(gate)))));
-            marks.extend(sold.seats().iter().map(|seat| mark((index, "seat", composed(seat)))));
+            let seats = parts.iter().flat_map(|part| part.seats());
+            marks.extend(seats.map(|seat| mark((index, "seat", composed(&seat)))));
         }
         Self(marks)
     }

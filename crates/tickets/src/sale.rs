@@ -59,9 +59,10 @@ pub struct Sale {
     pub tenders: Vec<Tender>,
     /// What the customer pays beyond the total. It is on the last of the tenders.
     pub tip: Money,
-    /// What to take off the whole basket. The lines share it in proportion to their costs.
+    /// What to take off the whole basket. The lines share it in proportion to their costs. One of them may be sold as two, a
+    /// penny apart, so take the lines' ids from the receipt.
     pub discount: Money,
-    /// By default the site's, or else that of the lines' listings.
+    /// By default the site's, or else that of the lines' listings. Some scope or listing must have been given it.
     pub currency: Option<Currency>,
 }
 

@@ -11,11 +11,13 @@ BEERS = [Offer(need=Need(scope="north", item="beer", count=3), price=510, unlimi
 
 def test_a_split_payment_is_corrected_and_partly_refunded(operator: Device, name: str) -> None:
     till, tenders = Till(operator), [Tender(tender="cash", amount=400), Tender(tender="card")]
+    for currency in ("GBP", "EUR"):
+        till.set_item("north", f"{name}-{currency}", price=1, unlimited=True, currency=currency)
     sold = till.sell(f"north/{name}/bar/1", BEERS, discount=100, tenders=tenders, tip=50, currency="GBP")
     assert isinstance(sold, Confirmed)
-    receipt, [line] = sold.receipt, sold.receipt.sold
+    receipt = sold.receipt
     assert (receipt.total, receipt.tip, receipt.tax, receipt.tenders[1]) == (1400, 50, 233, Tendered(tender="card", amount=1050, tip=50))
-    assert (line.price, line.discount, line.total, line.tax_rate) == (510, 10, 1400, 20)
+    assert [(it.price, it.discount, it.total, it.tax_rate) for it in receipt.sold] == [(510, 10, 934, 20), (510, 10, 466, 20)]
     assert till.correct(receipt.sale, tender="voucher").tenders == [Tendered(tender="voucher", amount=1450, tip=50)]
     assert till.refund(receipt.sale, places=[3], tenders=[Tender(tender="cash")]).total == -466
     assert till.order(receipt.sale).discount == 100

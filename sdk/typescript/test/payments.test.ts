@@ -9,6 +9,7 @@ test("a split payment is corrected and partly refunded", async (context) => {
   const [device, day] = [await enrol("operator"), randomName()];
   context.after(() => device.close());
   const [till, sale, tenders] = [new Till(device), `north/${day}/bar/1`, [{ tender: "cash", amount: 400 }, { tender: "card" }]];
+  for (const currency of ["GBP", "EUR"]) await till.setItem("north", `${day}-${currency}`, { price: 1, unlimited: true, currency });
   const sold = await till.sell(sale, BEERS, { discount: 100, tenders, tip: 50, currency: "GBP" });
   assert.ok(sold.outcome === "confirmed");
   assert.deepEqual([sold.total, sold.tip, sold.tax, sold.tenders[1]], [1400, 50, 233, { tender: "card", amount: 1050, tip: 50 }]);

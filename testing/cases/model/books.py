@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from cases.rig.processes import Json
 
-from .money import TAX_RATES, Tendered, count_of, line_totals, spread, tax_in
+from .money import TAX_RATES, Tendered, count_of, sold_lines, spread, tax_in
 
 SEATS = [f"A{number}" for number in range(1, 61)]
 # A poster is scarce, and is lent only for a sale. Passes never run out. Beer and entry have no limit.
@@ -123,7 +123,7 @@ class Books:
     def confirm(self, sale: Sale) -> None:
         sale.state = "confirmed"
         first = 1
-        for number, (offer, total) in enumerate(zip(sale.request["lines"], line_totals(sale.request), strict=True), 1):
+        for number, (offer, total) in enumerate(sold_lines(sale.request), 1):
             self.add_line(sale, str(number), offer, list(range(first, first + count_of(offer))), total)
             first += count_of(offer)
 

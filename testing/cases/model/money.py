@@ -34,13 +34,27 @@ def spread(amount: int, places: list[int]) -> dict[int, int]:
     return {place: each + (rank < odd) for rank, place in enumerate(places)}
 
 
-def line_totals(request: Json) -> list[int]:
-    """Each line in turn takes its share of what is left, rounded down."""
-    left, costs, totals = total_of(request), [price_of([offer]) for offer in request["lines"]], []
-    for index, cost in enumerate(costs):
-        totals.append(left * cost // max(1, sum(costs[index:])))
-        left -= totals[-1]
-    return totals
+def sold_lines(request: Json) -> list[tuple[Json, int]]:
+    """The order's lines, each with its total. Whole lines get the odd pennies in turn, and the last that got none takes the rest."""
+    offers, total = request["lines"], total_of(request)
+    prices = [unit_price(offer) * total // max(1, price_of(offers)) for offer in offers]
+    odd = total - sum(price * count_of(offer) for price, offer in zip(prices, offers, strict=True))
+    passed_over = 0
+    for index, offer in enumerate(offers):
+        if unit_price(offer) and count_of(offer) <= odd:
+            prices[index] += 1
+            odd -= count_of(offer)
+        elif unit_price(offer):
+            passed_over = index
+    lines = list(zip(offers, prices, strict=True))
+    if odd:
+        offer, price = lines[passed_over]
+        lines[passed_over:passed_over + 1] = [(part_of(offer, slice(odd)), price + 1), (part_of(offer, slice(odd, None)), price)]
+    return [(offer, price * count_of(offer)) for offer, price in lines]
+
+
+def part_of(offer: Json, units: slice) -> Json:
+    return offer | ({"seats": offer["seats"][units]} if "seats" in offer else {"count": len(range(offer["count"])[units])})
 
 
 def tax_in(total: int, rate: str) -> int:

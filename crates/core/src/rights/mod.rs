@@ -97,5 +97,5 @@ pub use scatter::Scatter;
 pub use seal::{Seal, SealedRight, SealedRoot, ShownSeals, TreeHash};
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
-pub use switch::{CATALOG_PREFIX, Switch, catalog_prefix_of};
+pub use switch::{CATALOG_PREFIX, CURRENCIES_PREFIX, Switch, catalog_prefix_of, is_currency_key};
 pub use top_up::{Demand, Level, TopUp, Trim};

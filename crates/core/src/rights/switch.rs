@@ -8,6 +8,14 @@ use crate::{Row, register, spelling};
 /// What the key of every field of a catalog starts with.
 pub const CATALOG_PREFIX: &str = "catalog/";
 
+/// In the root, this and a code is a row for each currency that the cluster has. Since format 36.
+pub const CURRENCIES_PREFIX: &str = "catalog/$currencies/";
+
+/// Whether a key is that of such a row. The key of an item's field has a space, whatever the item is called.
+pub fn is_currency_key(key: &str) -> bool {
+    key.strip_prefix(CURRENCIES_PREFIX).is_some_and(|code| !code.contains(' '))
+}
+
 /// A field that limits what a seam does with an item while it is `true`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Switch {

@@ -15,6 +15,7 @@ use seamline_core::{
 };
 use seamline_store::disk;
 
+use super::old_tills::is_kept_out;
 use super::provenance::{Proof, Provenance, enrolment_of};
 use crate::outbox::Outbox;
 
@@ -102,7 +103,10 @@ impl Entitlement {
     /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
     pub fn still_holds(&self, identity: &Identity, current: &Current) -> disk::Result<bool> {
         let bar = bar(identity, self.presented, current)?;
-        Ok((bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
+        let is_renewable = self.bar.is_none()
+            && bar == Ok(Some(Bar::Expired))
+            && !is_kept_out(identity, self.presented.link, current)?;
+        Ok((bar == Ok(self.bar) || is_renewable)
             && current.topology.roles.edition(identity.role) == self.edition)
     }
 
@@ -244,5 +248,6 @@ fn bar(
         (None, _) => issued_unix_s,
     };
     let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
-    Ok(Ok((age > rulings.certificate_life).then_some(Bar::Expired)))
+    let may_only_upload = age > rulings.certificate_life || is_kept_out(identity, presented.link, current)?;
+    Ok(Ok(may_only_upload.then_some(Bar::Expired)))
 }

@@ -46,5 +46,6 @@ pub use pages::Broken;
 pub use parts::{Parts, Taken};
 pub(crate) use people::Details;
 pub(crate) use shares::Pricing;
+pub(crate) use shares::SharedPrices;
 pub use shares::{Charge, Share};
 pub(crate) use transfers::holder_in;

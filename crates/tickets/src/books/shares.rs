@@ -4,8 +4,8 @@
 //! through upgrades and transfers. Its worth does not depend on which other places have ended. So tills that are out of contact
 //! pay back no more than was taken, unless both end one place.
 //!
-//! An order's own discount is shared by the same rule, but once, as the sale is made. It is then in the lines' prices, where a till
-//! of format 35 finds it. A line's tax is rounded once, and its places share that. So the tax of refunds adds up to that of the sale too.
+//! An order's own discount is shared once, as the sale is made. All of it is then in the lines' prices, which are all that a till of
+//! format 35 reads. A line's tax is rounded once, and its places share that. So the tax of refunds adds up to that of the sale too.
 //!
 //! A refund that does not say its [`Deed`] paid its places' prices. Those places have left the basket, and the others share the rest.
 
@@ -31,10 +31,17 @@ pub struct Charge {
 /// What an order's discount has done to one line's price.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
-    /// What it took off each unit, rounded up.
+    /// What it took off each unit.
     pub(crate) each: Money,
-    /// How many of the first places cost a penny more than the price that is left.
-    odd_pennies: u64,
+    /// Whether the line was rung up as a part of the one before it, whose units cost a penny more.
+    pub(crate) is_split_off: bool,
+}
+
+/// The prices of a basket's lines once they have shared an order's discount.
+pub(crate) struct SharedPrices {
+    prices: Vec<Money>,
+    /// The index of the one line that must become two, and how many of its units cost a penny more than its price.
+    pub split: Option<(usize, u64)>,
 }
 
 /// Works out the charges of one order's lines.
@@ -67,10 +74,7 @@ impl<'a> Pricing<'a> {
     /// The charge for a [part](Line::part) of a line, which may be all of it.
     pub fn charge(&self, line: &'a Line<Purchase>, part: &Line<Purchase>) -> Charge {
         let origin = self.origin(line);
-        let dearer = origin.places.lowest(origin.detail.share.odd_pennies);
-        let total = |part: &Line<Purchase>| {
-            self.discounts.worth(part) + Money(1).times((&dearer & &part.places).len())
-        };
+        let total = |part: &Line<Purchase>| self.discounts.worth(part);
         let tax = origin.detail.tax_rate.map(|rate| {
             let (each, first, odd_penny) = spread(rate.tax_in(total(origin)), &origin.places);
             each.times(part.places.len()) + odd_penny.times((&first & &part.places).len())
@@ -123,18 +127,55 @@ impl Discounts {
     }
 }
 
-/// Takes an order's discount off the prices of its basket. A price is rounded down, so that a till which reads nothing else never
-/// pays back too much.
-pub(super) fn share_discount(basket: &mut [Line<Purchase>], discount: Money) {
+impl SharedPrices {
+    /// From each line's price and count. The discount is above zero, and at most what the lines come to.
+    ///
+    /// Each price above zero shrinks in proportion, rounded down. Each such line in turn then gets a penny a unit back, if that
+    /// many are left. Any that remain are fewer than the units of the last line that got none, so that line can take them.
+    pub fn of(basket: &[(Money, u64)], discount: Money) -> Self {
+        let cost = |&(price, count): &(Money, u64)| price.times(count);
+        let total = (basket.iter().map(cost).sum::<Money>() - discount).0.unsigned_abs();
+        let full = basket.iter().map(|line| cost(line).max(Money(0))).sum::<Money>().0.unsigned_abs();
+        let mut prices =
+            Vec::from_iter(basket.iter().map(|(price, _)| Money(price.0.max(0)).part(total, full)));
+        let shared: Money = prices.iter().zip(basket).map(|(price, (_, count))| price.times(*count)).sum();
+        let mut odd_pennies = total.saturating_sub(shared.0.unsigned_abs());
+        let mut passed_over = None;
+        for (index, &(_, count)) in basket.iter().enumerate().filter(|(_, (price, _))| price.0 > 0) {
+            if count <= odd_pennies {
+                prices[index] = prices[index] + Money(1);
+                odd_pennies -= count;
+            } else {
+                passed_over = Some(index);
+            }
+        }
+        Self { prices, split: passed_over.filter(|_| odd_pennies > 0).map(|index| (index, odd_pennies)) }
+    }
+}
+
+/// Takes an order's discount off the prices of its basket. Every unit keeps its place.
+pub(super) fn share_discount(basket: Vec<Line<Purchase>>, discount: Money) -> Vec<Line<Purchase>> {
     if discount.0 == 0 {
-        return;
+        return basket;
     }
-    let costs = Vec::from_iter(basket.iter().map(|line| line.detail.cost()).chain([-discount]));
-    for (line, total) in basket.iter_mut().zip(shares(&costs)) {
-        let (price, dearer, _) = spread(total, &line.places);
-        line.detail.share = Share { each: line.detail.price - price, odd_pennies: dearer.len() };
-        line.detail.price = price;
+    let rung_up = Vec::from_iter(basket.iter().map(|line| (line.detail.price, line.places.len())));
+    let SharedPrices { prices, split } = SharedPrices::of(&rung_up, discount);
+    let mut purchases = Vec::new();
+    let mut sell = |purchase: Purchase, price: Money, is_split_off| {
+        let share = Share { each: purchase.price - price, is_split_off };
+        purchases.push((purchase.count(), Purchase { price, share, ..purchase }));
+    };
+    for (index, (line, price)) in basket.into_iter().zip(prices).enumerate() {
+        match split.filter(|(its_index, _)| *its_index == index) {
+            Some((_, odd_pennies)) => {
+                let dearer = line.places.lowest(odd_pennies);
+                sell(line.part(&dearer).detail, price + Money(1), false);
+                sell(line.part(&(&line.places - &dearer)).detail, price, true);
+            }
+            None => sell(line.detail, price, false),
+        }
     }
+    Line::basket(purchases)
 }
 
 /// Shares an amount among some places. Returns what each gets, the first few, and the odd penny that each of those gets too.
@@ -242,19 +283,24 @@ mod tests {
 
     proptest! {
         #[test]
-        fn an_orders_discount_is_shared_to_the_penny_and_no_stored_price_is_too_high(
-            basket in prop::collection::vec((-99_i64..999, 1_u64..5), 1..5), discount in 1_i64..999
+        fn an_orders_discount_is_all_in_its_prices_and_shared_within_a_penny(
+            basket in prop::collection::vec((-99_i64..999, 1_u64..9), 1..6), discount in 1_i64..999
         ) {
-            let (mut order, full) = (order(&basket), order(&basket).worth());
-            prop_assume!(discount <= full.0);
-            share_discount(&mut order.lines, Money(discount));
-            prop_assert_eq!(order.worth(), full - Money(discount));
-            for (line, (price, _)) in order.lines.iter().zip(basket) {
-                prop_assert_eq!(line.detail.full_price(), Money(price));
-                for at in line.places.iter() {
-                    let total = Pricing::of(&order).charge(line, &line.part(&(at..at + 1).into())).total;
-                    prop_assert!((0..=1).contains(&(total - line.detail.price).0) && total.0 <= price.max(0));
-                }
+            let (mut order, rung_up) = (order(&basket), each_place(&order(&basket)));
+            let total = order.worth() - Money(discount);
+            prop_assume!(total.0 >= 0);
+            order.lines = share_discount(order.lines, Money(discount));
+            prop_assert_eq!(order.lines.iter().map(|line| line.detail.cost()).sum::<Money>(), total);
+            prop_assert_eq!(order.worth(), total);
+            let split_off = order.lines.iter().filter(|line| line.detail.share.is_split_off).count();
+            prop_assert!(split_off <= 1 && order.lines.len() == basket.len() + split_off);
+            let full: i64 = rung_up.iter().map(|place| place.detail.price.0.max(0)).sum();
+            let sold = each_place(&order);
+            prop_assert_eq!(sold.len(), rung_up.len());
+            for (sold, rung_up) in sold.iter().zip(rung_up) {
+                prop_assert_eq!((&sold.places, sold.detail.full_price()), (&rung_up.places, rung_up.detail.price));
+                let (price, most) = (sold.detail.price.0, rung_up.detail.price.0.max(0));
+                prop_assert!((0..=most).contains(&price) && (price * full - most * total.0).abs() <= full);
             }
         }
 
@@ -265,7 +311,7 @@ mod tests {
             let rate = TaxRate::from_percent(percent.into()).unwrap();
             let mut order = order(&basket);
             let discount = Money(discount).min(order.worth()).max(Money(0));
-            share_discount(&mut order.lines, discount);
+            order.lines = share_discount(order.lines, discount);
             order.lines.iter_mut().for_each(|line| line.detail.tax_rate = Some(rate));
             let pricing = Pricing::of(&order);
             for (line, whole) in order.lines.iter().zip(order.charges()) {

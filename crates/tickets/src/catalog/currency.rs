@@ -2,15 +2,19 @@
 //!
 //! Each price keeps a currency of its own, in its listing. So a till of another site can tell what a price means, and a site
 //! that changes its currency has its old prices refused, and not taken for new ones.
+//!
+//! The root has a row for each currency, which is written with the first price or scope that names it. A sale can name no other.
+//! By those rows, servers keep a second currency from tills of format 35.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::Scope;
+use seamline_core::rights::CURRENCIES_PREFIX;
 use seamline_device::{Commit, Error as DeviceError, Transaction, View};
 
 use super::{Catalog, Listing, Quote};
 use crate::payments::check_format;
-use crate::{Currency, Error, Money};
+use crate::{Currency, Error, Money, PaymentError};
 
 /// Tills watch it with the listings. It has no space, so it is no field of any item.
 const CURRENCY_KEY: &str = "catalog/$currency";
@@ -29,7 +33,7 @@ impl Catalog {
 
     /// Sets a scope's currency. Prices that had none take the scope's earlier one, or else this. Nothing is converted.
     ///
-    /// It needs a server, and a role that writes `catalog/`.
+    /// It needs a server, and a role that writes `catalog/`. For a currency that is new to the cluster, that includes the root's.
     pub async fn set_currency(&self, scope: Scope, currency: Currency) -> Result<Commit, Error> {
         self.set_currency_with(scope, currency, |_| Ok(())).await
     }
@@ -49,7 +53,9 @@ impl Catalog {
         let mut unsaid = Listing::read_all(&entries);
         unsaid.retain(|_, listing| listing.price.is_some() && listing.currency.is_none());
         unsaid.values_mut().for_each(|it| *it = Listing { currency: of_prices, ..Listing::default() });
+        let add = self.currencies_to_add([currency].into()).await?;
         self.set_all(scope, &unsaid).await?;
+        let also = |transaction: &mut Transaction<'_>| add(transaction).and_then(|()| also(transaction));
         self.write(scope, [(CURRENCY_KEY.to_owned(), currency.as_str().into())].into(), also).await
     }
 
@@ -59,6 +65,36 @@ impl Catalog {
         let home = self.device.home();
         let currency = currency.or(self.device.peek(|view| held_currency(view, home))?);
         Ok(Quote { currency, has_discount: discount.0 != 0 })
+    }
+
+    /// Fails unless the device has heard that the cluster has a currency.
+    pub(crate) fn check_currency(&self, currency: Currency) -> Result<(), Error> {
+        let (root, key) = (self.device.root(), key_of(currency));
+        let is_known = self.device.peek(|view| {
+            let is_listed = view.holds(root, &key)
+                && view.entry(root, &key)?.is_some_and(|it| !it.row.versions.is_empty());
+            Ok::<_, DeviceError>(is_listed || held_currency(view, self.device.home())? == Some(currency))
+        })?;
+        if is_known { Ok(()) } else { Err(PaymentError::UnknownCurrency(currency).into()) }
+    }
+
+    /// The edits that list those of some currencies which the root lacks. They belong in each group that may be the first to name one.
+    pub(super) async fn currencies_to_add(
+        &self,
+        currencies: BTreeSet<Currency>,
+    ) -> Result<impl Fn(&mut Transaction<'_>) -> Result<(), DeviceError> + use<>, Error> {
+        let (root, mut keys) = (self.device.root(), BTreeSet::from_iter(currencies.into_iter().map(key_of)));
+        if !keys.is_empty() {
+            let listed = self.device.fetch(root, &[], &[CURRENCIES_PREFIX]).await?.entries;
+            for entry in listed.iter().filter(|entry| !entry.row.versions.is_empty()) {
+                keys.remove(&entry.key);
+            }
+        }
+        let add = move |transaction: &mut Transaction<'_>| {
+            keys.iter().try_for_each(|key| transaction.put(root, key, "true"))
+        };
+        self.device.rehearse(&add)?;
+        Ok(add)
     }
 
     /// Gives the scope's currency to each new price of an item that has none.
@@ -84,6 +120,10 @@ impl Catalog {
         let entries = self.device.fetch(scope, &[CURRENCY_KEY], &[]).await?.entries;
         Ok(entries.first().and_then(|entry| entry.json().ok()?))
     }
+}
+
+fn key_of(currency: Currency) -> String {
+    format!("{CURRENCIES_PREFIX}{currency}")
 }
 
 /// None if the scope has none, or the device has not heard of it.

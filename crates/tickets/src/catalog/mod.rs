@@ -160,6 +160,7 @@ impl Catalog {
         changes: &BTreeMap<String, Listing>,
         also: impl FnOnce(&mut Transaction<'_>) -> Result<(), DeviceError>,
     ) -> Result<Commit, Error> {
+        let add = self.currencies_to_add(changes.values().filter_map(|it| it.currency).collect()).await?;
         let mut changes = changes.clone();
         self.name_currencies(scope, &mut changes).await?;
         let mut unsettled = changes.clone();
@@ -174,10 +175,10 @@ impl Catalog {
         for (item, change) in &changes {
             rows.extend(change.rows(item));
             if rows.len() > GROUP_EDITS_MAX / 8 {
-                self.write(scope, std::mem::take(&mut rows), |_| Ok(())).await?;
+                self.write(scope, std::mem::take(&mut rows), &add).await?;
             }
         }
-        self.write(scope, rows, also).await
+        self.write(scope, rows, |transaction| add(transaction).and_then(|()| also(transaction))).await
     }
 
     /// Lists items that a seam has given stock as having a limit, so that an offline till refuses to sell them as unlimited.

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Currency, Paying, PaymentError, TaxRate, Tender};
+use crate::books::SharedPrices;
+use crate::sale::LINES_MAX;
 use crate::{Drawer, Error, Line, Money, Offer, Purchase, Sale, Share};
 
 /// It is empty for a plain sale, and then takes no room.
@@ -97,12 +99,19 @@ impl Sale {
     /// Checks the order's discount, the tenders and the tip against lines that have their prices. Nothing later changes the
     /// total, so a sale that passes can be confirmed however long it is pending.
     pub(crate) fn check_payment(&self) -> Result<(), Error> {
-        let cost =
-            |offer: &Offer| (offer.price.unwrap_or_default() - offer.discount).times(offer.need.want.count());
-        let total: Money = self.lines.iter().map(cost).sum();
+        let priced =
+            |offer: &Offer| (offer.price.unwrap_or_default() - offer.discount, offer.need.want.count());
+        let basket = Vec::from_iter(self.lines.iter().map(priced));
+        let total: Money = basket.iter().map(|&(price, count)| price.times(count)).sum();
         let discount_max = total.clamp(Money(0), Money::LINE_MAX);
         if !(Money(0)..=discount_max).contains(&self.discount) {
             return Err(PaymentError::Discount(discount_max).into());
+        }
+        if basket.len() == LINES_MAX
+            && self.discount.0 > 0
+            && SharedPrices::of(&basket, self.discount).split.is_some()
+        {
+            return Err(PaymentError::NoRoomToSplit.into());
         }
         let paying = Paying { drawer: &self.drawer, tenders: &self.tenders, tip: self.tip };
         paying.check()?;

@@ -1,7 +1,7 @@
 //! How a sale is priced and paid: discounts, tax, currencies, tenders and tips. `docs/payments.md` is the guide.
 //!
-//! All of it is kept in fields at the ends of the books' rows, which a release of format 35 skips. What such a release does
-//! read never has it pay back too much: a line's price is stored less every discount.
+//! All of it is kept in fields at the ends of the books' rows, which a release of format 35 skips. Such a release pays back
+//! just what a place cost, since a line's price is stored less every discount.
 //!
 //! | file | what is in it |
 //! | --- | --- |
@@ -40,12 +40,20 @@ use crate::{Money, SaleName};
 pub enum PaymentError {
     #[error("a currency is a code of three letters, such as GBP")]
     Currency,
+    #[error(
+        "this till has not heard of the currency {0}: give it to a scope or to a listed price first, and let the till's role read the root's catalog"
+    )]
+    UnknownCurrency(Currency),
     #[error("a tax rate is a percentage from 0 to 100 with at most four decimals, such as 20 or 8.875")]
     TaxRate,
     #[error("a line's discount is off each unit, so it is from 0 to the unit's price")]
     LineDiscount,
     #[error("the order's discount can be from 0 to {}, which is what its lines come to", .0.0)]
     Discount(Money),
+    #[error(
+        "this discount makes two lines of one, and the sale has the most lines already: sell one of them apart"
+    )]
+    NoRoomToSplit,
     #[error("a tip is from 0 to {}, and a sale that pays out can have none", Money::LINE_MAX.0)]
     Tip,
     #[error("give either one `tender` or a list of `tenders`")]

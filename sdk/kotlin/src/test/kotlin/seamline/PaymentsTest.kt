@@ -8,6 +8,7 @@ class PaymentsTest : ClusterTest() {
     @Test
     fun `a split payment is corrected and partly refunded`() = withDevices { _, operator ->
         val (till, sale) = Till(operator) to "north/$name/bar/1"
+        for (code in listOf("GBP", "EUR")) till.setItem("north", "$name-$code", ListingChange(price = 1, unlimited = true, currency = code))
         val sold = till.sell(sale, beers, tenders = listOf(Tender("cash", 400), Tender("card")), tip = 50, discount = 100, currency = "GBP")
         val receipt = assertIs<Answer.Confirmed>(sold).receipt
         assertEquals(listOf(1400L, 50L, 233L), listOf(receipt.total, receipt.tip, receipt.tax))
