@@ -105,3 +105,35 @@ def test_an_edit_is_saved_as_soon_as_there_is_room_although_the_last_one_failed_
     resource.prlimit(till.process.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
     answer = till.attempt("commit", edits=edits)
     expect("error" not in answer, str(answer))
+
+
+@mark.fixed("failed-calls")
+@mark.parametrize("call", ["hand_back", "end_shift", "hold", "reserve", "cancel"])
+@mark.parametrize("is_known_to_fail", [True, False])
+def test_a_call_that_fails_for_the_disk_leaves_the_tills_stock_as_it_was(call: str, is_known_to_fail: bool) -> None:
+    cluster, unlimited = Cluster(), resource.RLIM_INFINITY
+    cluster.office(shirt=500)
+    till = cluster.device("member", under=["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh"])
+    till.hold("shirt", count=13)
+    till.ask("reserve", sale="north/fri/main/first", lines=[line("shirt")])
+    op, fields, held_after = {
+        "hand_back": ("hand_back", {"item": "shirt"}, 0),
+        "end_shift": ("hand_back", {}, 0),
+        "hold": ("hold", {"item": "shirt", "count": 20}, 20),
+        "reserve": ("reserve", {"sale": "north/fri/main/second", "lines": [line("shirt")]}, 11),
+        "cancel": ("cancel", {"sale": "north/fri/main/first"}, 13),
+    }[call]
+    till.sync()
+    if not CONTROL:
+        resource.prlimit(till.process.pid, resource.RLIMIT_FSIZE, (0, unlimited))
+    if is_known_to_fail and not CONTROL:
+        till.send("commit", edits=[{"add": "visits", "amount": 1}])
+        until(lambda: "could not be written" in str(till.status("last_error")))
+    request = till.send(op, **fields)
+    time.sleep(3)  # The call fails, or waits for room.
+    resource.prlimit(till.process.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+    answer = till.answer(request)
+    assert answer.get("outcome") != "refused"
+    assert result(till.sync().offline().offer(1, line("shirt", count=50))) == "offline"
+    held = till.held("shirt")
+    expect(held == (12 if "error" in answer else held_after), f"the answer is {answer}, and the till holds {held}")

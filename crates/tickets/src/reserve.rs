@@ -238,7 +238,7 @@ impl Till {
             is_live && self.device.cancel_reservation_at_once(&sale.unstamped().to_string())?;
         drop(turn);
         if is_cancelled {
-            self.device.reservations_saved().await?;
+            self.device.changed_reservation_saved().await?;
         } else {
             before_acting(self.device.reservations_saved()).await?;
             self.check_not_sold(sale).await?;

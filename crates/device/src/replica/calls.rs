@@ -1,6 +1,7 @@
 //! What an app can ask of a replica. Most calls go to one part. A commit goes to three: the outbox writes the group,
 //! and then the view and the wallet hear of it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -9,8 +10,8 @@ use seamline_core::receipts::Whose;
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::summary::Question;
 use seamline_core::{
-    Dot, Edit, EditionId, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology, WriterId,
-    codec, fail_point, invariant,
+    Dot, Edit, EditionId, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology, Units,
+    WriterId, codec, fail_point, invariant,
 };
 
 use super::status::waiting_for;
@@ -18,7 +19,7 @@ use super::{Replica, Status};
 use crate::outbox::Checked;
 use crate::storage::{Storage, StorageError, Table, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
-use crate::wallet::{self, EditLists, Unsearchable};
+use crate::wallet::{self, EditLists, GivenUp, Unsearchable};
 use crate::{
     BasketId, Changes, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow,
     QueryId, QueryStep, Refused, Reply, SavePoint, Shortage, Spends, Tenure, Transaction, View,
@@ -411,6 +412,11 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
         self.wallet.check_uses(&edits, &self.latest_view())?;
+        self.check_edits(edits, edition)
+    }
+
+    /// The checks that do not go by the wallet.
+    fn check_edits(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
         // Only a pending sale goes by a lost edition, and only by its own.
         let lost =
             self.lost.editions.iter().find(|it| it.id == edition).map_or(&[][..], std::slice::from_ref);
@@ -426,7 +432,6 @@ impl<S: Storage> Replica<S> {
         self.append_checked(now, draft.value, checked, draft.batch)
     }
 
-    /// Every group of the device's own passes through here.
     pub(super) fn append_checked<T>(
         &mut self,
         now: Moment,
@@ -434,20 +439,37 @@ impl<S: Storage> Replica<S> {
         checked: Checked,
         batch: WriteBatch,
     ) -> Result<Committed<T>, Error> {
-        invariant!(
-            self.wallet.holds_units_of(checked.edits()),
-            "a device uses only units that it holds, and each once"
-        );
-        // A write only reaches memory, so it is the last sync that tells of a full disk.
-        self.check_saving()?;
-        let group = self.outbox.append(now, &mut self.io, checked, batch)?;
-        self.wallet.note_group(self.outbox.committed(), &group.edits);
-        self.view.note_group(&group);
-        let committed = self.committed(value, Some(group.dot));
+        let dot = self.append_together(now, vec![checked], batch)?;
+        let committed = self.committed(value, dot);
         if fail_point!("shown-before-saved") {
             self.show_all();
         }
         Ok(committed)
+    }
+
+    /// Writes some groups and a batch, all or nothing, and names the last group. Every group of the device's own passes through here.
+    fn append_together(
+        &mut self,
+        now: Moment,
+        groups: Vec<Checked>,
+        batch: WriteBatch,
+    ) -> Result<Option<Dot>, Error> {
+        invariant!(
+            groups.iter().all(|checked| self.wallet.holds_units_of(checked.edits())),
+            "a device uses only units that it holds, and each once"
+        );
+        // A write only reaches memory, so it is the last sync that tells of a full disk.
+        self.check_saving()?;
+        if groups.is_empty() {
+            return self.io.save(&batch).map(|()| None);
+        }
+        let first = self.outbox.committed().0 + 1;
+        let groups = self.outbox.append(now, &mut self.io, groups, batch)?;
+        for (number, group) in (first..).zip(&groups) {
+            self.wallet.note_group(GroupNumber(number), &group.edits);
+            self.view.note_group(group);
+        }
+        Ok(groups.last().map(|group| group.dot))
     }
 
     fn committed<T>(&mut self, value: T, dot: Option<Dot>) -> Committed<T> {
@@ -563,11 +585,7 @@ impl<S: Storage> Replica<S> {
 
     /// Gives up one item's unsold units, and its forecast. Returns the last group that it took.
     pub fn hand_back(&mut self, now: Moment, scope: Scope, item: &str) -> Result<Committed<()>, Error> {
-        let mut groups = self.wallet.give_up_item(&mut self.io, scope, item)?;
-        for other in seamline_core::spelling::others(item) {
-            groups.extend(self.wallet.give_up_item(&mut self.io, scope, &other)?);
-        }
-        self.append_all(now, groups)
+        self.give_up(now, GivenUp::item(scope, item))
     }
 
     /// Hands back what the device stocked up on with no forecast, and stops that until customers ask again. Returns the
@@ -584,10 +602,29 @@ impl<S: Storage> Replica<S> {
     /// Hands back everything, drops all forecasts, and cancels every claim so far. Returns the last group that
     /// it took. More may follow while [`Self::is_ending_shift`].
     pub fn end_shift(&mut self, now: Moment) -> Result<Committed<()>, Error> {
-        let groups = self.wallet.give_up_all(&mut self.io)?;
-        let committed = self.append_all(now, groups)?;
+        let committed = self.give_up(now, GivenUp::Shift)?;
         self.wallet.cancel_claims(now, &self.topology);
         Ok(committed)
+    }
+
+    /// If this fails, nothing has changed.
+    fn give_up(&mut self, now: Moment, given_up: GivenUp) -> Result<Committed<()>, Error> {
+        self.io.check_running()?;
+        let (groups, batch) = self.wallet.draft_giving_up(&given_up);
+        let (mut checked, mut handed_back) = (Vec::new(), BTreeMap::<String, Units>::new());
+        for edits in groups {
+            self.wallet.check_uses_after(&handed_back, &edits, &self.latest_view())?;
+            for Edit { key, op, .. } in &edits {
+                if let Op::HandBack(units) = op {
+                    let all = handed_back.entry(key.clone()).or_default();
+                    *all = &*all | units;
+                }
+            }
+            checked.push(self.check_edits(edits, self.edition())?);
+        }
+        let dot = self.append_together(now, checked, batch)?;
+        self.wallet.note_given_up(given_up);
+        Ok(self.committed((), dot))
     }
 
     /// Ends every reservation and the shift, if no later run could use the rights. Returns the last group that it took.

@@ -89,8 +89,8 @@ impl<S: Storage> Replica<S> {
             }
             memos.put(Table::Memos.key_at(0, memo), &());
         }
+        self.check_saving()?;
         self.outbox.advance_witness(&mut self.io)?;
-        self.wallet.cancel_reservation(&mut self.io, &name)?;
         let expires_ms = self.outbox.unix_ms(now).saturating_add(lasts.as_millis() as u64);
         let reservation = Reservation { name, spends, intent, expires_ms };
         let reserved = Reserved {
@@ -139,6 +139,7 @@ impl<S: Storage> Replica<S> {
     pub fn cancel_reservation(&mut self, now: Moment, name: &str) -> Result<bool, Error> {
         let was_live = matches!(self.reservation(now, name), Ok(Some(_)));
         if was_live {
+            self.check_saving()?;
             self.outbox.advance_witness(&mut self.io)?;
         }
         self.wallet.cancel_reservation(&mut self.io, name).map(|()| was_live)

@@ -241,7 +241,8 @@ impl Device {
             totals.push(total);
         }
         if !misspelled.is_empty() {
-            self.shared().call(|replica, _| replica.prepare(&misspelled))?;
+            // The forecasts stand, so the call must not fail. One for a spelling that no item has is only refused.
+            self.shared().call(|replica, _| replica.prepare(&misspelled)).ok();
         }
         Ok(totals)
     }
@@ -273,13 +274,14 @@ impl Device {
     /// The device's role must allow holds, and says how many. A hold is refused if it would leave too little of the
     /// item for other tills' forecasts.
     ///
-    /// The answer is saved before it is returned, so a grant that comes too late always goes back. If the disk fails, this
-    /// returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
+    /// The answer is saved before it is returned, so a grant that comes too late always goes back. If the disk cannot save
+    /// a refusal, this returns [`Error::Storage`] instead, and the units may be among the [`Self::holdings`] after a restart.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
         let hand_backs = self.shared().look(|replica| Ok::<_, Error>(replica.hand_backs_of(&need)))?;
         let wait = self.save_listing_to_hold(&need, wait).await?;
         let asked_at = self.shared().now();
         let open = |replica: &mut Replica<Store>, now| {
+            replica.check_saving()?;
             // A hand-back that came after this call has the last word, and with no wait no seam is asked.
             let wait = if replica.hand_backs_of(&need) == hand_backs { wait } else { Duration::ZERO };
             replica.hold(now, need, wait)
@@ -287,7 +289,14 @@ impl Device {
         let deciding = self.decide(open, |_, _, _, decision| decision);
         let decision = self.unless_hung(asked_at, wait, deciding).await??;
         match decision {
-            Ok(()) => self.holdings_saved().await?,
+            // The units are held, so this waits for room, as a commit does.
+            Ok(()) => {
+                let ask = |replica: &mut Replica<Store>, _| {
+                    Ok::<_, Error>((replica.save_point_of_holdings(), replica.committed_through()))
+                };
+                let (point, number) = self.shared().call(ask)?;
+                self.shared().synced(point, number, true).await?;
+            }
             Err(_) => self.unless_hung(asked_at, wait, self.holdings_saved()).await??,
         }
         Ok(decision)

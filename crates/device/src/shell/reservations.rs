@@ -40,7 +40,8 @@ impl Device {
         };
         let outcome = self.decide(open, finish).await?;
         match outcome {
-            Ok(_) => self.reservations_saved().await?,
+            Ok(Ok(_)) => self.changed_reservation_saved().await?,
+            Ok(Err(_)) => self.reservations_saved().await?,
             Err(_) => self.unless_hung(tapped_at, basket.wait, self.reservations_saved()).await??,
         }
         match outcome {
@@ -66,11 +67,15 @@ impl Device {
 
     /// Lets a reservation's units go, and says whether there was one to end.
     pub async fn cancel_reservation(&self, name: &str) -> Result<bool, Error> {
-        let was_live = self.cancel_reservation_at_once(name)?;
-        self.reservations_saved().await.map(|()| was_live)
+        if self.cancel_reservation_at_once(name)? {
+            self.changed_reservation_saved().await.map(|()| true)
+        } else {
+            self.reservations_saved().await.map(|()| false)
+        }
     }
 
-    /// The same with no wait. Tell nobody until [`Self::reservations_saved`].
+    /// The same with no wait. Tell nobody until [`Self::changed_reservation_saved`], or if there was none
+    /// [`Self::reservations_saved`].
     pub fn cancel_reservation_at_once(&self, name: &str) -> Result<bool, Error> {
         self.shared().call(|replica, now| replica.cancel_reservation(now, name))
     }
@@ -114,5 +119,12 @@ impl Device {
         let sync = self.shared().call(|replica, _| Ok::<_, Error>(replica.reservations_sync()))?;
         let saved = |replica: &mut Replica<Store>, _: Moment| replica.check_reservations_saved(sync);
         self.shared().until(Signal::Reservations, saved).await?
+    }
+
+    /// The same for a call that has made or ended a reservation. That stands, so this waits for room, as a commit does.
+    pub async fn changed_reservation_saved(&self) -> Result<(), Error> {
+        let sync = self.shared().call(|replica, _| Ok::<_, Error>(replica.reservations_sync()))?;
+        let saved = |replica: &mut Replica<Store>, _: Moment| replica.check_reservations_saved(sync)?.ok();
+        self.shared().until(Signal::Reservations, saved).await
     }
 }

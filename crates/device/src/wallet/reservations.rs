@@ -82,7 +82,7 @@ impl Wallet {
         })
     }
 
-    /// Turns a basket whose needs are met into a reservation, under a name that has none. `batch` is saved with it.
+    /// Turns a basket whose needs are met into a reservation, in place of any ended one of its name. `batch` is saved with it.
     pub fn set_aside(
         &mut self,
         now: Moment,
@@ -91,11 +91,13 @@ impl Wallet {
         reserved: Reserved,
         mut batch: WriteBatch,
     ) -> Result<(), Error> {
-        if self.reservations.by_name.len() >= RESERVATIONS_MAX {
+        let (name, by_name) = (&reserved.reservation.name, &self.reservations.by_name);
+        if by_name.len() >= RESERVATIONS_MAX && !by_name.contains_key(name) {
             return Err(Error::Busy);
         }
-        batch.put(reservation_key(&reserved.reservation.name), &reserved);
+        batch.put(reservation_key(name), &reserved);
         self.save_reservations(io, &batch)?;
+        self.forget_reservation(name);
         self.release(basket);
         self.keep(now + reserved.lasts, reserved);
         Ok(())

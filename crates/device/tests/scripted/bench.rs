@@ -30,6 +30,8 @@ pub struct Platter {
     pub synced: Records,
     pub witness: Option<Witness>,
     pub is_full: bool,
+    /// While this is set, each batch uses some up, and one that needs more fails.
+    pub free_bytes: Option<usize>,
     pub room_bytes: Option<u64>,
     pub writes: usize,
 }
@@ -52,6 +54,11 @@ impl Backing for Disk {
         let mut platter = self.0.borrow_mut();
         if platter.is_full {
             return Err(StorageError::Full);
+        }
+        if let Some(free) = &mut platter.free_bytes {
+            let sizes =
+                batch.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
+            *free = free.checked_sub(sizes.sum()).ok_or(StorageError::Full)?;
         }
         platter.writes += 1;
         for (key, value) in batch.changes.clone() {

@@ -6,6 +6,7 @@ mod bench;
 mod crowded_rows;
 mod delivery;
 mod detached;
+mod failed_calls;
 mod failover;
 mod index;
 mod leases;
