@@ -24,5 +24,5 @@ The other half of that change had stayed: a silent site was dealt none of a new 
 
 - A root that has ever been forced makes no detours while two members are silent, since those may be its old voters. Nor does one that hears only half of the members, or is at format 35. Their items can still go to a silent scope.
 - A force has a detour because its cut has had five seconds to get all that its majority holds, as it has for any decision. No step checks that.
-- Two sides whose topologies differ in their stock scopes or sites disagree. With a new stock scope 1,504 of 1,000 units were sold, and with a new site 1,165: see the case `new-scope-new-deal`. So a forced root refuses `add-scope` whenever it makes no detours for fear of its old voters. Removing those ends the refusal, so they must really be stopped.
+- Two sides whose topologies differ in their stock scopes or sites disagree. With a new stock scope 1,504 of 1,000 units were sold, and with a new site 1,165: see the case `new-scope-new-deal`. So a forced root refuses `add-scope` whenever it makes no detours for fear of its old voters. [Removing those](../bugs/replaced-rivals.md) ends the refusal only once they are shut out.
 - If every stock scope is silent, the root keeps the item for good, and its claims cross the backbone.

@@ -78,3 +78,32 @@ def test_a_site_that_one_side_of_a_forced_root_asks_for_oversells_no_item_unnoti
     sync(*tills)
     is_told = any(alarm["kind"] == "double_spend" for alarm in cluster.alarms())
     expect(sold <= 1000 or is_told, f"{sold} of 1,000 shirts are sold, and no alarm names them")
+
+
+@mark.fixed("replaced-rivals")
+@mark.parametrize("steps", ["replace 1", "replace 1, replace 2", "replace 1, shut-out 1"])
+def test_no_item_oversells_if_a_stock_scope_is_added_after_a_forced_roots_old_voters_were_replaced_while_they_ran(steps: str) -> None:
+    cluster = Cluster(is_proxied=True, north=[3, 4, 5], spares=[6, 7])
+    near, far = cluster.device("operator", "near", "tour"), cluster.device("operator", "far")
+    proxy = cluster.network.proxy("force")
+    if not CONTROL:
+        cluster.split([1, 2, "near"], [3, 4, 5, 6, 7, "far", "force"])
+        until(lambda: cluster.command("cluster", "force-seam", "tour", "--accept-selling-twice", *proxy).worked, 1)
+        for step in steps.split(", "):
+            until(lambda: cluster.command("cluster", *step.split(), *proxy).worked, 1)  # noqa: B023
+
+    def adds_east(or_says: str = "") -> bool:
+        ran = cluster.command("cluster", "add-scope", "east", "--stock", "--hosts", "5,6,7", *proxy)
+        return ran.worked or (or_says != "" and or_says in ran.said)
+
+    until(lambda: adds_east(or_says="old voters may still be creating items"), 1)
+    for device in (near, far):
+        device.ask("create_items", scope="tour", items=[{"item": "shirt", "count": 1000}], timeout_ms=120_000)
+    sold = sell_all_shirts(near, "apart")
+    cluster.network.split()
+    for number in [] if CONTROL else [1, 2]:
+        until(lambda: cluster.command("cluster", "replace", number, *proxy).worked, 1)  # noqa: B023
+    until(adds_east, 1)
+    sync(near, far)
+    sold += sell_all_shirts(near, "met") + sell_all_shirts(far, "met")
+    expect(sold <= 1000, f"{sold} of 1,000 shirts are sold")
