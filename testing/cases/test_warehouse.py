@@ -8,7 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cases.rig import BEER, FRIDAY, NEW, Cluster, Gateway, Refused, run, spawn, sync, until
+from pytest import mark
+
+from cases.rig import BEER, FRIDAY, NEW, Cluster, Gateway, Refused, eventually, expect, run, spawn, sync, until
 from cases.rig.postgres import Postgres
 
 # More rows than a part of a delivery, or a page, takes.
@@ -191,3 +193,33 @@ def test_a_gateway_that_is_behind_the_servers_does_not_pass_for_the_present():
     until(lambda: not gateway.is_ready())
     ran = run(*words(postgres, gateway), "--once")
     assert not ran.worked and "it is waiting for" in ran.said, ran.said
+
+
+@mark.fixed("restored-day")
+def test_a_day_that_a_restore_has_brought_back_is_no_longer_listed_as_archived() -> None:
+    cluster = Cluster()
+    postgres, desk = Postgres(cluster.network.host), cluster.device("supervisor")
+    desk.sell("friday", BEER)
+    desk.sell("saturday", BEER, day="sat")
+    desk.sync()
+    gateway = feed(cluster)
+    run(*words(postgres, gateway), "--once").must()
+    cluster.must("archive", "fri.archive", *FRIDAY)
+    backup = cluster.backup()
+    cluster.must("archive", "sat.archive", "--site", "north", "--day", "sat", "--past", "sat")
+
+    def archived_days() -> list[str]:
+        run(*words(postgres, gateway), "--once")
+        return [day for day, in postgres.rows("SELECT day FROM seamline.archived_days ORDER BY day")]
+
+    until(lambda: archived_days() == ["fri", "sat"], 0.5)
+    cluster.restore(backup)
+    cluster.accept_losses()
+    until(lambda: any("/sat/" in it["sale"] for it in gateway.sales()), 0.5)
+    expect(eventually(lambda: archived_days() == ["fri"], 20, 0.5), "Saturday is in the cluster, and is listed as archived")
+    assert postgres.rows("SELECT sum(total) FROM seamline.takings") == [[1000]]
+
+    # A gateway that stops following a day drops its marker too.
+    gateway.stop()
+    gateway.start("--days", "sat")
+    assert archived_days() == ["fri"]

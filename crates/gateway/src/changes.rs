@@ -343,6 +343,12 @@ fn read(
     for (_, day) in markers.filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
         lists.entry("archived").or_default().push(serde_json::to_string(&day)?);
     }
+    // A marker that is still followed goes only with a restore.
+    let is_followed = |entry: &&Entry| followed.iter().any(|shape| shape.covers(entry.scope, &entry.key));
+    let removed = entries.iter().filter(|entry| entry.key.starts_with("order/") && entry.is_removed());
+    for (_, day) in removed.filter(is_followed).filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
+        lists.entry("unarchived").or_default().push(serde_json::to_string(&day)?);
+    }
     for day in missed {
         lists.entry("missed").or_default().push(serde_json::to_string(&day)?);
     }

@@ -51,6 +51,8 @@ pub struct Page {
     #[serde(default)]
     pub archived: Vec<String>,
     #[serde(default)]
+    pub unarchived: Vec<String>,
+    #[serde(default)]
     pub missed: Vec<String>,
 }
 

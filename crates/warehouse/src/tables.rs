@@ -18,6 +18,7 @@ const SETTINGS: &str =
     "SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 3;
     SET jit = off; SET plan_cache_mode = force_custom_plan";
 const LOCK_SITE: &str = "SELECT pg_try_advisory_lock(hashtext('seamline site'), hashtext($1))";
+const FORGET_ARCHIVE: &str = "DELETE FROM seamline.archived_days WHERE site = $1 AND day = $2";
 const SAVE_TOKEN: &str = "
     INSERT INTO seamline.sites VALUES ($1, $2, now()) ON CONFLICT (site) DO UPDATE SET token = $2, changed_at = now()";
 
@@ -74,6 +75,11 @@ impl Step<'_> {
     /// Returns the page's token, if it is whole.
     pub async fn add(&mut self, page: Page) -> Result<Option<String>> {
         self.is_reset |= page.reset;
+        for day in page.unarchived {
+            self.archived.remove(&day);
+            self.missed.remove(&day);
+            self.transaction.execute(FORGET_ARCHIVE, &[&self.source.home, &day]).await?;
+        }
         self.archived.extend(page.archived);
         self.missed.extend(page.missed);
         for (sales, is_late) in [(page.sales, false), (page.after_archive, true)] {
