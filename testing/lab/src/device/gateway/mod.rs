@@ -19,7 +19,7 @@ use super::{Order, Terminal};
 use crate::host::Venue;
 use crate::machine::Process;
 use crate::timings::DeviceTimings;
-use crate::world::{DeviceIndex, Node};
+use crate::world::{DeviceIndex, Node, TODAY};
 pub use shop::CONNECTIONS_MAX as CONNECTIONS_PER_GATEWAY;
 
 /// Runs the gateway until there are no more orders, and then kills it.
@@ -68,6 +68,8 @@ async fn start(venue: &Arc<Venue>, index: DeviceIndex, process: &mut Process) ->
     let (proxy, keys) = (venue.proxy.url_for(&device.name), format!("{}-", index.0));
     let words = ["gateway", "--listen", "127.0.0.1:0", "--token", &token, "--proxy", &proxy, "--keys", &keys];
     let mut arguments = words.map(OsString::from).to_vec();
+    // Like the tills, it follows today alone. By default it would first copy all of its site's past days.
+    arguments.extend(["--days", TODAY].map(OsString::from));
     arguments.extend(["--data".into(), process.path("data").into()]);
     let greeting = Terminal::new(process.start(&arguments)?)?.next_line().await;
     let greeting = greeting.ok_or_else(|| anyhow!("it has stopped: {}", process.last_words()))?;
