@@ -4,6 +4,7 @@
 //! takes the units for sold, although the asking till may have seen the refund. Its router then keeps that refusal from being final.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use seamline_core::rights::{
@@ -17,6 +18,11 @@ use super::stranded_refunds::{ITEMS_MAX, StrandedRefunds};
 /// A refund that is still there after so long, although its seam is at work, has been postponed. That may be for good, so
 /// pending sales stop waiting for it.
 const KEPT_TIME: Duration = Duration::from_secs(60);
+/// A refund whose row has waited for so long counts as stuck here.
+const STAY_TIME: Duration = Duration::from_millis(225);
+/// Any other is booked within this time, which is less than a till takes to repeat a claim. At most it waits at the root, at its
+/// lender, at its holder's home, and at the lender again.
+pub(super) const PASSAGE_TIME: Duration = STAY_TIME.saturating_mul(4);
 /// Past so many, the oldest is forgotten.
 pub(super) const KEPT_MAX: usize = 1 << 16;
 
@@ -36,6 +42,8 @@ pub(super) struct Refunds {
     waiting: BTreeSet<Place>,
     /// Each item's rows, in order of whether they still wait, and then of their last change.
     by_item: BTreeMap<ItemId, BTreeSet<(bool, Moment, Place)>>,
+    /// For some of those items, when a refund that had been stuck last moved on.
+    unstuck_at: BTreeMap<ItemId, Moment>,
     /// When each scope's seam was last seen to change an item.
     decided_at: BTreeMap<Scope, Moment>,
     /// The hosted scopes whose earlier refunds have been read, in the state's order.
@@ -79,9 +87,12 @@ impl Refunds {
         let place = (scope, key.to_owned());
         let refund = row.value().and_then(|value| codec::decode::<Return>(value).ok());
         let waits = refund.is_some();
+        let was_stuck = self.waiting.contains(&place)
+            && self.rows.get(&place).is_some_and(|(at, _)| now - *at >= STAY_TIME);
         let Some(item) = refund.map(|it| (it.grant.scope, it.grant.item)).or(self.forget(&place)) else {
             return;
         };
+        self.unstuck_at.extend(was_stuck.then(|| (item.clone(), now)));
         self.by_age.insert((now, place.clone()));
         self.by_item.entry(item.clone()).or_default().insert((waits, now, place.clone()));
         self.waiting.extend(waits.then(|| place.clone()));
@@ -98,8 +109,7 @@ impl Refunds {
         refusal: Refusal,
         read: ReadRow<'_>,
     ) -> Result<Refusal> {
-        let (scope, item) = Slice::parse_name(&claim.item).unwrap_or((claim.scope, &claim.item));
-        let item = (scope, item.to_owned());
+        let item = item_of(claim);
         if refusal.is_shortage() && self.stranded.has(&item) {
             return Ok(if claim.is_pending { Refusal::Unavailable } else { Refusal::NoneNow });
         }
@@ -116,6 +126,25 @@ impl Refunds {
             }
         }
         Ok(refusal)
+    }
+
+    /// Whether a refund of a claim's item has been stuck in a time that ends now, as far as this server knows.
+    pub fn was_any_stuck(&mut self, claim: &Claim, time: Range<Moment>, read: ReadRow<'_>) -> Result<bool> {
+        let item = item_of(claim);
+        while let Some((at, place)) = self.oldest_waiting(&item)
+            && time.end - at >= STAY_TIME
+        {
+            if read(place.0, &place.1)?.is_some_and(|row| row.value().is_some()) {
+                return Ok(true);
+            }
+            self.forget(&place);
+        }
+        Ok(self.stranded.has(&item) || self.unstuck_at.get(&item).is_some_and(|at| *at >= time.start))
+    }
+
+    fn oldest_waiting(&self, item: &ItemId) -> Option<(Moment, Place)> {
+        let after_the_finished = (false, Moment(Duration::MAX), (item.0, String::new()));
+        self.by_item.get(item)?.range(after_the_finished..).next().map(|(_, at, place)| (*at, place.clone()))
     }
 
     /// The items whose refunds have waited for a scope's seam for so long, other than its own.
@@ -164,9 +193,15 @@ impl Refunds {
         }
         if rows.is_empty() {
             self.by_item.remove(&item);
+            self.unstuck_at.remove(&item);
         }
         Some(item)
     }
+}
+
+fn item_of(claim: &Claim) -> ItemId {
+    let (scope, item) = Slice::parse_name(&claim.item).unwrap_or((claim.scope, &claim.item));
+    (scope, item.to_owned())
 }
 
 #[cfg(test)]

@@ -498,6 +498,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("copies-go-before-the-floor", disks::hosts_that_lack_a_batch_which_no_log_has_catch_up, &[Progress]),
     // A router passes on the refusal of a pending sale, although it has given the claim up.
     Guard::scene("late-refusal-is-dropped", patience::pending_sales_are_declined_although_a_commit_outlasts_their_claims, &[Progress]),
+    // A pending sale waits only for the refunds that its till may have seen.
+    Guard::scene("endless-refunds-keep-sales-pending", patience::pending_sales_end_although_their_items_refunds_never_do, &[Progress]),
     // A slice's refusal waits for no commit, so the claim has time left for the item's own seam.
     Guard::scene("slice-refusal-awaits-a-commit", patience::a_pending_sale_gets_past_a_slice_whose_commits_outlast_its_claims, &[Progress]),
     // A grant that comes after a pending sale's turn serves that sale.
