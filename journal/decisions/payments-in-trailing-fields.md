@@ -87,7 +87,7 @@ A plain sale took a till 280–299 µs of CPU, against 234–256 before. Other c
 
 ## What format 35 sees
 
-- Its till sees prices less every discount, and pays those back. Its payments name no currency and no tax, so its refunds do not lower the day's `tax`.
+- Its till sees prices less every discount, and pays those back. Once the cluster has two currencies, it sees nothing more. Its payments name no currency and no tax, so its refunds do not lower the day's `tax`.
 - Its takings leave tips out. From upgraded servers they have only the site's commonest currency, and count the rest as `unreadable`.
 - Its `export` calls a split `cash+card`, and knows no tip, tax or currency. Its `archive` is refused a day with any of those or a correction, and it opens no such archive.
 - It pays back full prices if an order has a negative line. If the ledger then does not add up, that shows as `overpaid`, and *ended twice* is raised.

@@ -27,6 +27,8 @@ An earlier release can also take a negative line back at its full price. Only th
 
 ## The arithmetic
 
-Each line in turn costs its share of the total that is left, rounded down. A line's tax is rounded once, half a penny up. Its places share both, and the first get the odd pennies.
+An order's `discount` shrinks each price in proportion, rounded down. Each line in turn then gets a penny a unit back, if that many are left. Any that remain go to the first units of the last line that got none, which is [sold as two lines](exact-money-at-old-tills.md).
+
+With a negative line, each other line in turn costs its share of the total that is left, rounded down. A line's tax is rounded once, half a penny up. Its places share both, and the first get the odd pennies.
 
 If three cups are brought back at −2 each beside a water of 3, the sale takes −3, and refunds of its lines pay −3 and 0. Only a negative line's share stays with a place through an upgrade, so that upgrade costs the difference of the prices.

@@ -1,4 +1,4 @@
-"""Discounts, tax and tenders, by the rules in docs/payments.md."""
+"""Discounts, tax and tenders, by the rules in docs/payments.md and journal/decisions/sharing-a-discount.md."""
 
 from fractions import Fraction
 from math import floor
