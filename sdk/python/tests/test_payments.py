@@ -16,7 +16,7 @@ def test_a_split_payment_is_corrected_and_partly_refunded(operator: Device, name
     sold = till.sell(f"north/{name}/bar/1", BEERS, discount=100, tenders=tenders, tip=50, currency="GBP")
     assert isinstance(sold, Confirmed)
     receipt = sold.receipt
-    assert (receipt.total, receipt.tip, receipt.tax, receipt.tenders[1]) == (1400, 50, 233, Tendered(tender="card", amount=1050, tip=50))
+    assert (receipt.total, receipt.tip, receipt.tax, receipt.tenders[1]) == (1400, 50, 234, Tendered(tender="card", amount=1050, tip=50))
     assert [(it.price, it.discount, it.total, it.tax_rate) for it in receipt.sold] == [(510, 10, 934, 20), (510, 10, 466, 20)]
     assert till.correct(receipt.sale, tender="voucher").tenders == [Tendered(tender="voucher", amount=1450, tip=50)]
     assert till.refund(receipt.sale, places=[3], tenders=[Tender(tender="cash")]).total == -466

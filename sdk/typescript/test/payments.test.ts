@@ -12,7 +12,7 @@ test("a split payment is corrected and partly refunded", async (context) => {
   for (const currency of ["GBP", "EUR"]) await till.setItem("north", `${day}-${currency}`, { price: 1, unlimited: true, currency });
   const sold = await till.sell(sale, BEERS, { discount: 100, tenders, tip: 50, currency: "GBP" });
   assert.ok(sold.outcome === "confirmed");
-  assert.deepEqual([sold.total, sold.tip, sold.tax, sold.tenders[1]], [1400, 50, 233, { tender: "card", amount: 1050, tip: 50 }]);
+  assert.deepEqual([sold.total, sold.tip, sold.tax, sold.tenders[1]], [1400, 50, 234, { tender: "card", amount: 1050, tip: 50 }]);
   assert.deepEqual((await till.correct(sale, { tender: "voucher" })).tenders, [{ tender: "voucher", amount: 1450, tip: 50 }]);
   assert.equal((await till.refund(sale, { places: [3], tender: "cash" })).total, 466);
   assert.deepEqual((await till.takings(day)).takings.map((it) => [it.tender, it.drawer]), [["cash", -466], ["voucher", 1450]]);

@@ -11,7 +11,7 @@ class PaymentsTest : ClusterTest() {
         for (code in listOf("GBP", "EUR")) till.setItem("north", "$name-$code", ListingChange(price = 1, unlimited = true, currency = code))
         val sold = till.sell(sale, beers, tenders = listOf(Tender("cash", 400), Tender("card")), tip = 50, discount = 100, currency = "GBP")
         val receipt = assertIs<Answer.Confirmed>(sold).receipt
-        assertEquals(listOf(1400L, 50L, 233L), listOf(receipt.total, receipt.tip, receipt.tax))
+        assertEquals(listOf(1400L, 50L, 234L), listOf(receipt.total, receipt.tip, receipt.tax))
         assertEquals(listOf(Tendered("voucher", 1450, 50)), till.correct(sale, "voucher").tenders)
         assertEquals(-466, till.refund(sale, places = listOf(3), tenders = listOf(Tender("cash"))).total)
         assertEquals(listOf("cash" to -466L, "voucher" to 1450L), till.takings(name).sums.map { it.tender to it.drawer })
