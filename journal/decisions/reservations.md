@@ -12,3 +12,5 @@ A reservation is a record on the device's disk that names units of rights that i
 - A lease at the seam. An offline till could not confirm once the seam's clock had run out, or else the seat would sell twice.
 
 **The price.** A till that is switched off keeps its reserved seats off sale, like any that it holds. They expire when it next runs.
+
+**A lost reservation and an erasure.** A lost reservation's record stays until it expires, since it is what says `lost`. It used to keep its intent too, with the buyer, where no erasure looked (`lost-reservation`). Nothing can read that intent. So a run whose rights end with it never stores one, and the device's round of erasures blanks those that a restore has taken. The first alone would have missed restores. The second alone would have missed a buyer who has no order to erase. A live reservation keeps its buyer, as a sale that is under way.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import sqlite3
 import string
 import time
@@ -222,7 +223,7 @@ def test_an_erased_buyer_leaves_the_files_of_a_quiet_clusters_servers():
     expect(eventually(lambda: not holders(), 120, 10), f"two minutes later the name is still in {holders()}")
 
 
-@mark.bug("lost-reservation")
+@mark.fixed("lost-reservation")
 def test_an_erasure_reaches_a_reservation_that_ended_with_its_run():
     cluster = Cluster()
     cluster.office(arena=["14C", "14D"])
@@ -237,3 +238,40 @@ def test_an_erasure_reaches_a_reservation_that_ended_with_its_run():
     cluster.must(*ERASE_HER)
     till.sync()
     expect(eventually(lambda: not files_with(ADA, till.folder), 60 if CONTROL else 20), "the till's files still have the buyer")
+
+
+@mark.fixed("lost-reservation-unsaved")
+def test_a_reservation_that_cannot_outlive_its_run_never_stores_its_buyer():
+    cluster = Cluster()
+    cluster.office(arena=["14C"])
+    till = cluster.device("till", options=["--tenure", "one-run"])
+    customer = {} if CONTROL else BUYER
+    assert till.ask("reserve", sale="north/fri/main/1", lines=[seat("14C")], customer=customer, wait_ms=30_000)["outcome"] == "reserved"
+    expect(not files_with(ADA, till.folder), "the till's files have the buyer")
+    sale = till.ask("confirm", sale="north/fri/main/1")["sale"]
+    assert till.sync().order(sale)["customer"] == customer
+
+
+@mark.fixed("lost-reservation-restored")
+@mark.parametrize("restored", ["till", "cluster"])
+def test_an_erasure_reaches_a_reservation_that_a_restore_has_taken(restored):
+    cluster = Cluster()
+    office = cluster.office(arena=["14C", "14D"])
+    till = cluster.device("till")
+    office.sell(2, seat("14D"), customer=BUYER)
+    sync(office, till)
+    backup = cluster.backup()
+    reserved = till.ask("reserve", sale="north/fri/main/1", lines=[seat("14C")], customer={} if CONTROL else BUYER, wait_ms=30_000)
+    if restored == "till":
+        shutil.copytree(till.sync().close().folder, "copy")
+        till.open().sell("later", BEER)
+        shutil.rmtree(till.sync().close().folder)
+        shutil.copytree("copy", till.folder)
+        till.open()
+    else:
+        cluster.restore(backup)
+    sync(till, office)
+    cluster.must(*ERASE_HER)
+    till.sync()
+    expect(eventually(lambda: not files_with(ADA, till.folder), 60), "the till's files still have the buyer")
+    assert till.close().open().attempt("confirm", sale=reserved["sale"])["error"]["state"] == "lost"

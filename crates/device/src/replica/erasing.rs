@@ -5,7 +5,7 @@
 //!
 //! 1. It lists the runs of its groups, and reads the records of their erasures. The answer follows a cut that has those.
 //! 2. It blanks each group that a record names, once its server has given it a voucher for that.
-//! 3. It has its storage purge the files, and stores the tally.
+//! 3. It blanks its lost reservations, has its storage purge the files, and stores the tally.
 //!
 //! A round that fails, or that a restart ends, is made again from the start.
 //!
@@ -199,12 +199,15 @@ impl<S: Storage> Replica<S> {
     /// A purge that fails is taken up again later, and its round goes on.
     fn has_purged(&mut self, now: Moment) -> bool {
         // Until the view is tidy, it may have the rows from before a catch-up.
-        self.view.is_tidy()
-            && self.io.purge().unwrap_or_else(|error| {
-                self.io.note_error(error);
-                self.erasing.step_at = now + START_DELAY_MAX;
-                false
-            })
+        if !self.view.is_tidy() {
+            return false;
+        }
+        let blanked = self.wallet.blank_lost_reservations(&mut self.io);
+        blanked.and_then(|()| self.io.purge()).unwrap_or_else(|error| {
+            self.io.note_error(error);
+            self.erasing.step_at = now + START_DELAY_MAX;
+            false
+        })
     }
 
     fn take_erasing_reply(&mut self, round: &mut Round, reply: Reply) -> Result<(), Error> {

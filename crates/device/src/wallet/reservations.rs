@@ -7,6 +7,9 @@
 //!
 //! It expires by whichever of the device's clocks says so first. The wall clock may be set back, and the other stands still
 //! while a phone sleeps.
+//!
+//! An intent may name a customer, and nobody can read that of a reservation that is lost. So it is stored only where a later run
+//! can inherit the rights, and an erasure blanks those that were lost all the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{BasketId, Holding, Spends, Wallet};
 use crate::io::Io;
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
-use crate::{Error, Signal};
+use crate::{Error, Signal, Tenure};
 
 const RESERVATIONS_MAX: usize = 16_384;
 
@@ -41,6 +44,13 @@ pub(crate) struct Reserved {
     /// Of the device's role. A role that is narrowed afterwards must not keep the sale from being written.
     pub edition: EditionId,
     pub lasts: Duration,
+}
+
+impl Reserved {
+    fn without_intent(&self) -> Self {
+        let reservation = Reservation { intent: Bytes::new(), ..self.reservation.clone() };
+        Self { reservation, ..*self }
+    }
 }
 
 #[derive(Default)]
@@ -95,7 +105,11 @@ impl Wallet {
         if by_name.len() >= RESERVATIONS_MAX && !by_name.contains_key(name) {
             return Err(Error::Busy);
         }
-        batch.put(reservation_key(name), &reserved);
+        let key = reservation_key(name);
+        match self.tenure {
+            Tenure::Lasting => batch.put(key, &reserved),
+            Tenure::OneRun | Tenure::PerSale => batch.put(key, &reserved.without_intent()),
+        }
         self.save_reservations(io, &batch)?;
         self.forget_reservation(name);
         self.release(basket);
@@ -138,6 +152,20 @@ impl Wallet {
     ) -> Result<(), Error> {
         while let Some(name) = self.reservations.first_expired(now, unix_ms) {
             self.cancel_reservation(io, &name)?;
+        }
+        Ok(())
+    }
+
+    /// Drops the intents of the reservations that are lost. Their records stay, to say so until they expire.
+    pub fn blank_lost_reservations(&mut self, io: &mut Io<impl Storage>) -> Result<(), Error> {
+        let all = self.reservations.by_name.values().map(|(reserved, _)| reserved);
+        let lost = all.filter(|it| !it.reservation.intent.is_empty() && !self.has_units_of(it));
+        for blank in Vec::from_iter(lost.map(Reserved::without_intent)) {
+            let mut batch = WriteBatch::default();
+            batch.put(reservation_key(&blank.reservation.name), &blank);
+            io.take(batch)?;
+            let name = blank.reservation.name.clone();
+            self.reservations.by_name.entry(name).and_modify(|(reserved, _)| *reserved = blank);
         }
         Ok(())
     }
