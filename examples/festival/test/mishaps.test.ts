@@ -108,7 +108,7 @@ test("a used ticket is transferred only after a warning, and a gate's flag names
   await till.tap("O'Neil");
   await till.fill("New holder", "Grace");
   await till.tap("Transfer");
-  await till.sees(/already been used|cannot find out/);
+  await till.sees("This ticket has already been used to get in.");
   await till.taps("Transfer anyway", "Next", "O'Neil", "Refund all", "In cash");
   assert.equal((await gate.sees("14B", ".flag")).match(/14B/g)!.length, 1);
 });

@@ -56,7 +56,7 @@ async function work(post: Post, token: string | undefined): Promise<void> {
     return keepShowing(handheld, () => entrance.screen(), (screen) => page.draw(screen));
   }
   const office = new BoxOffice(handheld, post.cashier);
-  const page = new TillPage(office, await SavedStep.open(handheld.device.id));
+  const page = new TillPage(office, await SavedStep.open(handheld.device.id, post.id));
   keepShowing(handheld, () => office.screen(), (screen) => page.draw(screen));
   setInterval(() => page.count(), REFRESH_INTERVAL_MS);
 }

@@ -12,6 +12,11 @@ import { cardAmount } from "./payment.js";
 
 export type Paid = Sold & { basket: Basket };
 
+/** A step has names only in such a field, never in a text, so that it can be [saved](./saved-step.ts) without them. */
+export interface Person {
+  name: string;
+}
+
 export type Step =
   | { at: "counter"; basket?: Choices }
   | { at: "holding" | "returning"; choices: Choices }
@@ -24,8 +29,8 @@ export type Step =
   | { at: "order"; order: Order }
   | { at: "transferring"; order: Order; handover: Handover }
   | { at: "warning"; order: Order; handover: Handover; warning: string }
-  | { at: "tickets"; title: string; sale: string; codes: Code[] }
-  | { at: "asking"; reversal: Reversal; warning: string; back: Step }
+  | { at: "tickets"; sale: string; codes: Code[]; transferredTo?: Person }
+  | { at: "asking"; reversal: Reversal; warning: string; holders: Person[]; back: Step }
   | { at: "reversing"; reversal: Reversal; back: Step }
   | { at: "advising"; advice: string; next: Step };
 
@@ -79,8 +84,7 @@ export async function askToReverse({ afterSale }: BoxOffice, reversal: Reversal,
     : used > 0 ? `${used === 1 ? "A ticket has" : `${used} tickets have`} already been used to get in.`
     : "";
   const holders = new Set(lines.flatMap((line) => (line.ended ? [] : (line.holder?.name ?? []))));
-  const transferred = holders.size > 0 ? `This also voids what was transferred to ${[...holders].join(", ")}.` : "";
-  return { at: "asking", reversal, warning: `${warning} ${transferred}`.trim(), back };
+  return { at: "asking", reversal, warning, holders: [...holders].map((name) => ({ name })), back };
 }
 
 /** A transfer does not make a used ticket good again, so the cashier is asked first. */
@@ -143,7 +147,7 @@ async function cancel(office: BoxOffice, basket: Basket, { sale }: Reservation):
 
 async function transfer({ afterSale }: BoxOffice, handover: Handover): Promise<Outcome> {
   const { sale, codes } = await afterSale.transfer(handover);
-  return [{ at: "tickets", title: `Transferred to ${handover.name}. The old ticket is void.`, sale, codes }];
+  return [{ at: "tickets", sale, codes, transferredTo: { name: handover.name } }];
 }
 
 /** After a void the basket comes back, so that the cashier can correct it. */

@@ -11,9 +11,9 @@ import { type OrderActions, OrdersPage } from "./orders.js";
 import { PaymentPage, cardAmount, describePayment } from "./payment.js";
 import { qrCode } from "./qr.js";
 import { joinQueue } from "./queue.js";
-import type { SavedStep } from "./saved-step.js";
+import { type SavedStep, withoutNames } from "./saved-step.js";
 import { takings } from "./takings.js";
-import { type Paid, type Step, askToReverse, askToTransfer, carryOut } from "./till-steps.js";
+import { type Paid, type Person, type Step, askToReverse, askToTransfer, carryOut } from "./till-steps.js";
 
 const TABS = ["Sell", "Orders", "Takings"] as const;
 const TAKEOVER_WAIT_MS = 3000;
@@ -100,7 +100,7 @@ export class TillPage {
       case "order":
         return this.#orders.drawOrder(screen.catalog, step.order, this.#actionsOn(step.order), notice);
       case "tickets":
-        return html`<p class="confirmed">${step.title}</p>
+        return html`<p class="confirmed">${step.transferredTo ? `Transferred to ${namesOf([step.transferredTo])}. The old ticket is void.` : "A copy"}</p>
           <div class="tickets">${tickets(step.sale, step.codes, screen.catalog)}</div>
           <div class="pair">${this.#taps.button("Print", () => print())}${goTo("Next", { at: "counter" }, "primary")}</div>`;
       case "warning":
@@ -149,12 +149,13 @@ export class TillPage {
       </div>`;
   }
 
-  #question({ reversal, warning, back }: Step & { at: "asking" }): TemplateResult {
+  #question({ reversal, warning, holders, back }: Step & { at: "asking" }): TemplateResult {
     const { kind, what, total, tender } = reversal;
+    const warnings = `${warning} ${holders.length > 0 ? `This also voids what was transferred to ${namesOf(holders)}.` : ""}`.trim();
     const agree = (label: string, tender: Tender | null) =>
       this.#taps.button(label, () => this.#go({ at: "reversing", reversal: { ...reversal, tender }, back }), "primary");
     return html`<p class="prompt">${kind === "void" ? "Void" : "Refund"} ${money(total)}${tender && ` ${tender}`}?<small>${what}</small></p>
-      ${warning ? html`<p class="notice" role="alert">${warning}</p>` : nothing}
+      ${warnings ? html`<p class="notice" role="alert">${warnings}</p>` : nothing}
       <div class="pair">
         ${this.#taps.button("Keep the sale", () => this.#go(back))}
         ${tender || kind === "void" ? agree(`Yes, ${kind}`, tender) : [agree("In cash", "cash"), agree("To card", "card")]}
@@ -163,7 +164,7 @@ export class TillPage {
 
   #actionsOn(order: Order): OrderActions {
     return {
-      reprint: (ticket) => this.#goLater(this.office.afterSale.reprint(ticket).then((printed) => ({ at: "tickets", title: "A copy", ...printed }))),
+      reprint: (ticket) => this.#goLater(this.office.afterSale.reprint(ticket).then((printed) => ({ at: "tickets", ...printed }))),
       transfer: (ticket, name) => {
         if (name) void this.#goLater(askToTransfer(this.office, order, { ...ticket, id: requestId(), name }));
         else this.#notice = "Type the new holder's name first.";
@@ -180,11 +181,12 @@ export class TillPage {
   /** Shows the saved step if another tab, or a page before the browser's Back, has moved on. Returns whether one has. */
   #catchUp(): boolean {
     const saved = this.saved.step;
-    if (isSame(saved, this.#step)) return false;
+    if (isSameStep(saved, this.#step)) return false;
     this.#step = saved;
     this.#notice = "";
     this.#counter.fill(saved.at === "counter" ? saved.basket : undefined);
     this.#taps.guard.raise();
+    void this.#reloadOrder();
     // That tab may be closed before it has the answer.
     setTimeout(() => this.#step === saved && this.#carryOut(saved), TAKEOVER_WAIT_MS);
     redraw();
@@ -215,12 +217,15 @@ export class TillPage {
 
   async #carryOut(step: Step): Promise<void> {
     await this.#saving;
-    const outcome = await carryOut(this.office, step, () => this.#screen?.catalog ?? {});
+    const named = await this.saved.withName(step);
+    // Another page may have finished meanwhile, and dropped the name.
+    if (this.#catchUp() || !isSameStep(this.#step, step)) return;
+    const outcome = await carryOut(this.office, named, () => this.#screen?.catalog ?? {});
     if (!outcome) return;
     // A receipt must not appear under a banner that still says that all is sent.
     await this.office.handheld.onChange();
     // Another page may have had the same answer, and seen the customer through.
-    if (isSame(this.#step, step)) this.#go(...outcome);
+    if (isSameStep(this.#step, step)) this.#go(...outcome);
   }
 
   /** Another till may have refunded or transferred the order that is open. */
@@ -228,7 +233,7 @@ export class TillPage {
     const before = this.#step;
     if (before.at !== "order") return;
     const order = await this.office.afterSale.order(before.order.sale).catch(() => before.order);
-    if (this.#step === before && !isSame(before, { at: "order", order })) this.#go({ at: "order", order });
+    if (this.#step === before && JSON.stringify(order) !== JSON.stringify(before.order)) this.#go({ at: "order", order });
   }
 
   /** Goes to a step that needs only a look at the handheld, unless the cashier has moved on meanwhile. */
@@ -244,8 +249,13 @@ export class TillPage {
   }
 }
 
-function isSame(one: Step, other: Step): boolean {
-  return JSON.stringify(one) === JSON.stringify(other);
+function isSameStep(one: Step, other: Step): boolean {
+  return JSON.stringify(withoutNames(one)) === JSON.stringify(withoutNames(other));
+}
+
+/** After a reload the step has none. */
+function namesOf(people: Person[]): string {
+  return people.flatMap(({ name }) => name || []).join(", ") || "somebody else";
 }
 
 /** A phone has room for one, so each says how many there are. */
