@@ -8,4 +8,6 @@ A test that removes servers sometimes waited in vain for a new device's first sy
 
 **The fix.** The answers and pulses of a peer that is shut out are ignored.
 
+**Its tests.** Without the fix the unit test fails, but the system test passed three runs of three. It only asked that a new device connects in the end, and one answer that takes over 25 ms has every peer asked again. It now also leaves the host no other peer, and requires that it has no countersignature to give. That fails three of three without the fix.
+
 **The class.** A choice that is remembered for speed must be forgotten when the chosen one loses its standing. The simulator has no countersignatures, so only real processes could show this.

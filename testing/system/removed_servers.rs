@@ -3,7 +3,7 @@
 use std::fs;
 
 use seamline_core::{Bytes, ServerId};
-use seamline_link::{Dialer, ServerIdentity};
+use seamline_link::{Activity, Dialer, LinkError, ServerIdentity};
 use seamline_server::Overview;
 
 use crate::harness::*;
@@ -68,6 +68,15 @@ async fn a_running_server_that_is_shut_out_countersigns_for_no_member() {
     .await;
     cluster.let_name_reach("reader", &[1]);
     cluster.device("reader", north()).await;
+
+    // One slow answer lets a member take server 4's place, so leave server 1 nobody else to ask.
+    let dialer = Dialer::for_enrolment(&cluster.token("caller", north()).await, None).unwrap();
+    eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
+    cluster.set_linked(&[1], &[2, 3], false);
+    let (address, activity) = (cluster.address(1).to_string(), Activity::default());
+    let connecting = dialer.connect_countersigned::<(), ()>(ServerId(1), &address, &activity);
+    let (.., signer) = in_time("server 1 to answer", connecting).await.unwrap();
+    assert!(matches!(signer, Err(LinkError::Alone(_))), "the connection is countersigned by {signer:?}");
 }
 
 #[tokio::test]
