@@ -18,7 +18,8 @@ use super::{Booked, Draft};
 /// A restore's numbers move on by a million for each second, so a gap reaches past those of a restore that follows soon.
 /// It is no whole number of seconds' worth, so that it does not end where such a restore's numbers begin.
 const GAP_UNITS_MIN: u64 = (1 << 22) + (1 << 15);
-/// Two epochs that are forced at once mostly skip different multiples of that.
+/// Two epochs that are forced at once mostly skip different multiples of that. Each further force skips more than any of
+/// those, since the epoch before it may have made a gap in the same place, and its decision may be lost.
 const GAP_SIZES: u8 = 8;
 
 /// What one epoch knows of an item's numbers.
@@ -66,7 +67,8 @@ impl Draft<'_> {
         let start = next_unit.max(self.first_unit_since_restore(name));
         let skipped: Skipped = self.read(&key(self.writer(), name)).unwrap_or_default();
         let size = 1 + codec::encode(&self.writer()).into_iter().fold(0, u8::wrapping_add) % GAP_SIZES;
-        let length = if skipped.skipper == Some(self.writer()) { 0 } else { u64::from(size) * GAP_UNITS_MIN };
+        let size = u64::from(size) + u64::from(GAP_SIZES) * self.book.earlier_forces;
+        let length = if skipped.skipper == Some(self.writer()) { 0 } else { size * GAP_UNITS_MIN };
         Some((skipped, start..start + length))
     }
 

@@ -145,3 +145,16 @@ fn a_seat_that_the_old_voters_put_back_and_withdrew_again_stays_withdrawn_howeve
         assert!(!sells(&mut forced, "B"));
     }
 }
+
+#[test]
+fn a_second_force_gives_no_unit_the_number_of_one_that_the_first_had_added_unheard() {
+    for nonce in 0..64 {
+        let mut first = Side::with(Supply::Count(1)).divide();
+        let mut second = first.divide();
+        let epoch = second.books[&root()].sequence() + nonce;
+        let forced = book(root(), epoch).kept_by(WriterId::of_forced_seam(root(), epoch));
+        second.books.insert(root(), forced.after_forces(2));
+        let shared = &added_units(&mut first) & &added_units(&mut second);
+        assert!(shared.is_empty(), "both have added {shared:?}");
+    }
+}
