@@ -8,8 +8,8 @@
 
 use std::collections::BTreeSet;
 
-use seamline_core::Units;
 use seamline_core::rights::{DEBT_PREFIX, Grant, Return};
+use seamline_core::{Units, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::recalls::Recall;
@@ -125,7 +125,7 @@ impl Draft<'_> {
     /// Pays what it can of one grant's debt.
     pub(super) fn pay_debt_of(&mut self, name: &str, grant: &Grant) {
         let key = key(name, grant);
-        if !self.has_debts(name) || self.value(&key).is_none() {
+        if !self.has_debts(name) || self.value(&key).is_none() || fail_point!("debt-is-never-paid") {
             return;
         }
         let Some(free) = self.item(name).map(|item| item.free.clone()).filter(|free| !free.is_empty()) else {

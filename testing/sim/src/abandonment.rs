@@ -3,9 +3,9 @@
 //! No unit may be sold twice. Until the operator gives the flag, every view is judged as ever, and no saved edit may be lost. The
 //! roll call must end by itself unless a device is gone or was put back. Only what the region's seams had may be frozen.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use seamline_core::rights::DEBT_PREFIX;
 use seamline_core::{Scope, ServerId, ServerInfo, Units};
 use seamline_server::{Absence, DeviceAnswer, DeviceCall, Epoch, Order, RollStage, Unsound};
 
@@ -81,16 +81,11 @@ pub(crate) fn draw_plan(plan: Plan, dice: &mut Dice) -> Plan {
 /// With four regions, the one that has taken over is then lost too.
 pub(crate) fn abandon(world: &mut World) -> Verdict {
     world.enrol_all()?;
-    let mut lost_seams = BTreeSet::new();
     for region in (0..world.plan.topology.servers.len() as u16 / 3 - 2).map(Region) {
-        let is_there = |host: &&ServerId| region.servers().contains(host);
-        let scopes = world.plan.topology.scopes.iter();
-        lost_seams.extend(
-            scopes.filter(|(_, hosts)| hosts.iter().filter(is_there).count() >= 2).map(|(&it, _)| it),
-        );
         abandon_one(world, region)?;
+        world.note_lost_seams(world.plan.steward);
         crate::disaster::audit(world, &[])?;
-        require_little_frozen(world, &lost_seams)?;
+        require_little_frozen(world)?;
     }
     Ok(())
 }
@@ -104,7 +99,7 @@ fn abandon_one(world: &mut World, lost: Region) -> Verdict {
 
     tracing::warn!("the region's last moments");
     world.oracle.on_region_cut_off();
-    world.has_lost_a_region = true;
+    world.doom(lost.servers());
     let (region, rest) = world.region_and_rest(lost.servers()[0]);
     let is_one_way = world.dice.percent(50);
     world.links.divide(&region, &rest, is_one_way, FOR_GOOD);
@@ -169,7 +164,7 @@ fn turmoil_for(world: &mut World, time_ms: std::ops::RangeInclusive<u64>) -> Ver
 
 pub(crate) fn lose_the_region(world: &mut World, region: Region) {
     tracing::warn!("the region is lost");
-    world.has_lost_a_region = true;
+    world.doom(region.servers());
     for server in region.servers() {
         world.cut_server_power(server, FOR_GOOD);
         world.hosts.get_mut(&server).expect("the server exists").is_gone = true;
@@ -265,9 +260,11 @@ pub(crate) fn absent(world: &mut World) -> Vec<(usize, Absence)> {
 }
 
 /// A seam outside the region freezes only what a site inside has given back.
-fn require_little_frozen(world: &mut World, lost_seams: &BTreeSet<Scope>) -> Verdict {
+fn require_little_frozen(world: &mut World) -> Verdict {
     let scopes = agreed_scopes(copies(world)?)?;
-    let was_lost = |scope: &Scope| lost_seams.contains(scope);
+    let has_debts = scopes.values().any(|rows| rows.keys().any(|key| key.starts_with(DEBT_PREFIX)));
+    world.coverage.add("region: sales of lost stock are a debt", u64::from(has_debts));
+    let was_lost = |scope: &Scope| world.lost_cuts.seams.contains(scope);
     for stock in &world.plan.stock {
         let account = stock.account(&scopes)?;
         world.coverage.add("region: frozen units", account.frozen.len());

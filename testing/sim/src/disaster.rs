@@ -159,7 +159,7 @@ pub(crate) fn audit(world: &mut World, seen: &[Past]) -> Verdict {
     let scopes = crate::oracle::agreed_scopes(copies(world)?)?;
     for (rows, (key, row)) in scopes.values().flat_map(|rows| rows.iter().map(move |row| (rows, row))) {
         // A right that was lost with a region shows its uses as taken on trust, and the console leaves those out.
-        let trusted = rows.get(&Right::trusted_key(key)).filter(|_| world.has_lost_a_region);
+        let trusted = rows.get(&Right::trusted_key(key)).filter(|_| world.lost_cuts.may_be_any());
         let is_calm =
             row.usage.as_ref().is_none_or(|usage| usage.twice == Right::used_on_trust(row, trusted));
         Rule::Alarm.require(is_calm, || format!("{key} raises an alarm, and was used only once"))?;

@@ -175,9 +175,7 @@ fn require_no_false_alarm(world: &mut World) -> Verdict {
     world.servers().into_iter().for_each(|server| world.note_counters(server));
     let is_true = world.plan.theme != Theme::Sundry || world.coverage.times("access: quarantined") == 0;
     Rule::Soundness.require(is_true, || "a group was quarantined although its role allows it".into())?;
-    let is_true = world.plan.theme == Theme::Forgery
-        || world.has_lost_a_region
-        || world.coverage.times(DEVICE_NAMED) == 0;
+    let is_true = world.plan.theme == Theme::Forgery || world.coverage.times(DEVICE_NAMED) == 0;
     Rule::Soundness.require(is_true, || "an honest device was named for a forgery or a lost cut".into())?;
     // No seed loses two disks at once, so none may need an operator's step, let alone a restore.
     Rule::Soundness.require(!world.has_doubted(), || "the cluster has stopped for lost history".into())?;
@@ -351,6 +349,7 @@ fn release_unsold_seats(world: &mut World) -> Verdict {
         let unsold = &stock.account(&scopes)?.frozen - &world.oracle.sales.unrefunded(&stock.item, &is_kept);
         let Some(&device) = world.running_devices().first().filter(|_| !unsold.is_empty()) else { continue };
         world.coverage.note("stock: frozen seats released");
+        stranding::insist(world, World::shut_out_scrapped_servers)?;
         world.with_app(device, |app| app.release_frozen(index, &unsold))?;
         come_to_rest(world)?;
         let free = stock.account(&rows_of_scopes(world)?)?.free;

@@ -102,6 +102,9 @@ impl Sessions {
         } else {
             Ok(delivery.last_offered.filter(|_| attendance.is_held))
         };
+        if fail_point!("roll-call-names-every-till") {
+            self.raise_lost_history(id, current);
+        }
         self.note_reply(id, reply, current)
     }
 

@@ -52,6 +52,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("frozen-slice-is-sold-by-its-keeper", giving_up::what_a_lost_site_was_first_dealt_is_not_sold_again, &[NoOversell]),
     // A cut that was lost with it stops no other site.
     Guard::seeds("lost-region-opens-a-doubt", Abandonment, &[Progress, Soundness]),
+    // Only a till that has seen such a cut raises the alarm.
+    Guard::seeds("roll-call-names-every-till", Abandonment, &[Soundness]),
+    // A sale of stock whose adding was lost takes the next free unit off sale.
+    Guard::seeds("debt-is-never-paid", Abandonment, &[NoOversell]),
     // A till that has started over is parked until the roll call is over,
     Guard::seeds("late-till-skips-the-roll-call", Abandonment, &[Causality]),
     // and no courier merges its groups before all have answered.

@@ -260,13 +260,14 @@ pub(super) fn require_whole(
     // A counted sale whose unit is out already has another in its place.
     let mut out = BTreeMap::from_iter(loans.iter().map(|(grant, loan)| (grant.clone(), loan.places_out())));
     if let Some(is_kept) = is_kept {
+        let debts = true_debts(scopes, sales)?;
         for sale in sales.made.iter().filter(|sale| is_kept(sale.dot)) {
             for Spend { grant, units, .. } in &sale.spends {
                 let is_out = loans.get(grant).map(|loan| &loan.out & units).unwrap_or_default();
                 let due = if sale.is_refunded(is_kept) {
                     Units::default()
                 } else {
-                    units - &owed_for(grant, scopes)
+                    debts.get(grant).map_or_else(|| units.clone(), |owed| units - owed)
                 };
                 Rule::NoLeak.require(is_out == due, || {
                     format!("of {}, {due:?} are sold, but {is_out:?} are out", sale.dot)
@@ -294,11 +295,33 @@ pub(super) fn require_whole(
     Ok(())
 }
 
-/// The units of a grant's sales that are a debt, since the stock that they were of was added in lost decisions.
-fn owed_for(grant: &Grant, scopes: &BTreeMap<Scope, Rows>) -> Units {
-    let debts = scopes.values().flat_map(|rows| with_prefix(rows, DEBT_PREFIX));
-    let mut debts = debts.filter_map(|(key, row)| decode::<(Grant, Units, Units)>(key, Some(row)).ok());
-    debts.find(|(of, ..)| of == grant).map(|(_, unplaced, _)| unplaced).unwrap_or_default()
+/// The sold units that are on no loan, by grant. With no edit lost, only stock that a lost region's seam had added can be owed.
+fn true_debts(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict<BTreeMap<Grant, Units>> {
+    let mut debts = BTreeMap::<Grant, Units>::new();
+    for (key, row) in scopes.values().flat_map(|rows| with_prefix(rows, DEBT_PREFIX)) {
+        let (grant, unplaced, _): (Grant, Units, Units) = decode(key, Some(row))?;
+        Rule::NoLeak.require(sales.lost_seams.is_overruled(&grant), || {
+            format!("{unplaced:?} of {grant:?} are a debt, and that grant was not lost with a region")
+        })?;
+        let owed = debts.entry(grant).or_default();
+        *owed = &*owed | &unplaced;
+    }
+    for stock in &sales.stock {
+        let of_item = debts.iter().filter(|(grant, _)| grant.item == stock.item);
+        let owed: Vec<_> = of_item.flat_map(|(_, units)| units.iter()).collect();
+        if owed.is_empty() {
+            continue;
+        }
+        let (name, account) = (&stock.item, stock.account(scopes)?);
+        let was_added = !stock.is_seated && owed.iter().all(|&unit| unit >= stock.created);
+        Rule::NoLeak.require(was_added && account.stock as i64 + owed.len() as i64 <= stock.most, || {
+            format!("{owed:?} of {name} are a debt, and are not of stock whose adding was lost")
+        })?;
+        Rule::NoOversell.require(account.free.values().all(Units::is_empty), || {
+            format!("{owed:?} of {name} are a debt, while {:?} are free", account.free)
+        })?;
+    }
+    Ok(debts)
 }
 
 /// After a restore, the units of each sale that a right shows, and that nobody has refunded, must count as sold.

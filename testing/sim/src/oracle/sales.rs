@@ -27,6 +27,8 @@ pub(crate) struct Sales {
     /// Whether two copies of one device have run at once.
     pub has_copies: bool,
     pub forcings: Forcings,
+    /// The seams that were forced since their region is lost. They are apart, for they excuse no double sale.
+    pub lost_seams: Forcings,
     /// Double sales that will have to be excused, even if they are refunded by then.
     disputes: Vec<Dispute>,
     pendings: BTreeMap<String, Pending>,

@@ -12,6 +12,7 @@ mod faults;
 mod forger;
 mod inspector;
 mod links;
+mod lost_cuts;
 mod operator;
 mod plots;
 mod radio;
@@ -39,6 +40,7 @@ pub(crate) use sieges::Siege;
 use self::agenda::Agenda;
 pub(crate) use self::devices::{Fate, Handheld, TODAY_UNIX_S};
 use self::links::Links;
+use self::lost_cuts::LostCuts;
 pub(crate) use self::servers::{DEVICE_NAMED, HOSTS_DIFFERED, Host, Volumes};
 use self::wires::{End, Packet, Wire, WireId};
 use crate::coverage::Coverage;
@@ -140,8 +142,7 @@ pub(crate) struct World {
     pub backup_host: Option<ServerId>,
     /// Whether a backup is taken although too few members answer.
     pub accepts_shortfall: bool,
-    /// Whether some cuts are lost with all the servers of a region.
-    pub has_lost_a_region: bool,
+    pub lost_cuts: LostCuts,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -171,7 +172,7 @@ impl World {
             is_torn: false,
             backup_host: None,
             accepts_shortfall: false,
-            has_lost_a_region: false,
+            lost_cuts: LostCuts::default(),
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,

@@ -191,14 +191,7 @@ impl World {
         if let Some(&server) = placement.draining.keys().find(|server| !self.hosts[server].is_gone) {
             return Some(Order::Undrain(server));
         }
-        // No frozen unit is released while two removed servers may hold edits.
-        if placement.topology.incarnation.is_restored()
-            && placement.still_heard().count() >= 2
-            && let Some(gone) = placement.still_heard().find(|server| self.hosts[server].is_gone)
-        {
-            return Some(Order::ShutOut(gone));
-        }
-        self.newcomer(overview).or_else(|| {
+        self.needed_shut_out(overview).or_else(|| self.newcomer(overview)).or_else(|| {
             let dead = members().find(|server| self.hosts[server].is_gone)?;
             Some(if members().count() == 3 {
                 self.install_server(overview)
@@ -208,6 +201,23 @@ impl World {
                 Order::Drain(dead, None)
             })
         })
+    }
+
+    /// No frozen unit is released while two removed servers may hold edits.
+    fn needed_shut_out(&self, Overview { placement, .. }: &Overview) -> Option<Order> {
+        let is_needed = placement.topology.incarnation.is_restored() && placement.still_heard().count() >= 2;
+        let gone = placement.still_heard().find(|server| self.hosts[server].is_gone);
+        gone.filter(|_| is_needed).map(Order::ShutOut)
+    }
+
+    /// Takes a step towards that for the servers that were switched off after the chores, and says what is left.
+    pub fn shut_out_scrapped_servers(&mut self) -> Option<String> {
+        let order = self.servers().into_iter().find_map(|server| {
+            let overview = self.order_now(server, &Order::Show)?;
+            self.needed_shut_out(&overview)
+        })?;
+        self.give_order(self.plan.steward, &order);
+        Some(format!("{order:?} is never done"))
     }
 
     /// Switches off the servers that were removed. Until now they have gone on running, and must have done no harm.

@@ -26,7 +26,7 @@ const IDLE_TURNS_MAX: u32 = 20_000;
 
 /// The entry of the coverage that counts the alarms about hosts with different rows.
 pub(crate) const HOSTS_DIFFERED: &str = "server: differed from another host";
-/// The same for those that accuse a device of a forgery, or say that it has seen a lost cut.
+/// The same for those that accuse a device of a forgery, or falsely say that it has seen a lost cut.
 pub(crate) const DEVICE_NAMED: &str = "server: named a device for a forgery or a lost cut";
 
 /// A server's machine, whether or not the server is running.
@@ -215,7 +215,7 @@ impl World {
         self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
         // Twins have dropped groups that the restore lost, so that alarm is true of them.
         let has_true_gaps = self.is_restored && self.plan.theme == crate::theme::Theme::Twins;
-        let false_gaps = if has_true_gaps { 0 } else { status.counters.lost_cuts };
+        let false_gaps = if has_true_gaps { 0 } else { self.false_lost_cuts(id, &status) };
         self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + false_gaps);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
@@ -289,7 +289,7 @@ impl World {
             Action::Device(session, _) | Action::Close(session) if is_forgers(session) => {}
             Action::Device(session, message) => {
                 let frame = codec::encode(&message);
-                self.note_message(id, &unabridged(message)?)?;
+                self.note_message(id, session, &unabridged(message)?)?;
                 self.send_packet(wire_of(session), End::Device, Packet::Frame(frame));
             }
             Action::Close(session) => self.send_packet(wire_of(session), End::Device, Packet::Close),
@@ -320,18 +320,20 @@ impl World {
         Ok(())
     }
 
-    fn note_message(&mut self, id: ServerId, message: &ToDevice) -> Verdict {
-        self.coverage.note(match message {
+    fn note_message(&mut self, id: ServerId, session: SessionId, message: &ToDevice) -> Verdict {
+        let note = match message {
             ToDevice::Goodbye(Goodbye::Rejected(reason)) => {
                 return Err(
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
             }
-            // No other run loses both of a cut's disks.
-            ToDevice::StartOver(_) if !self.has_lost_a_region => {
-                return Err(
-                    Rule::Durability.broken(format!("server {id} told a device that its cut is lost"))
-                );
+            // Only the loss of a region takes both of a cut's disks.
+            ToDevice::StartOver(_) => {
+                let device = self.wires[wire_of(session).0].device;
+                Rule::Durability.require(self.has_seen_lost_cut(device, id), || {
+                    format!("server {id} told device {device} that its cut is lost")
+                })?;
+                "region: a device was told that its cut is lost"
             }
             ToDevice::Lead(_) => "server: told a device of the lead host",
             ToDevice::Goodbye(Goodbye::Isolated) => "server: sent a device away, being isolated",
@@ -342,7 +344,8 @@ impl World {
                 "server: staged what a device had missed"
             }
             _ => return Ok(()),
-        });
+        };
+        self.coverage.note(note);
         Ok(())
     }
 
