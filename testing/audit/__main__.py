@@ -53,8 +53,12 @@ def judge(given):
 
 
 def forge(given):
-    return all_of_some([catches_all(forgeries.FORGERIES, getattr(forgeries, "read", judge.read), judge.judge, paths)
-                        for judge, forgeries, paths in records(given.folders)])
+    def is_caught(judge, forgeries, paths):
+        read = getattr(forgeries, "read", judge.read)
+        chosen = forgeries.for_record(read(paths)) if hasattr(forgeries, "for_record") else forgeries.FORGERIES
+        return catches_all(chosen, read, judge.judge, paths)
+
+    return all_of_some([is_caught(*parts) for parts in records(given.folders)])
 
 
 def run(given):

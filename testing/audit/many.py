@@ -33,7 +33,8 @@ def run(given: argparse.Namespace) -> bool:
             print(f"seed {seed} FAILED, in {folder}:\n{done.stdout}", flush=True)
             return False
         checks = sum(int(line.split()[0]) for line in done.stdout.splitlines() if " checked, " in line[:20])
-        print(f"seed {seed} passed {checks} checks", flush=True)
+        [disaster] = (line for line in done.stdout.splitlines() if line.startswith("with "))
+        print(f"seed {seed} passed {checks} checks, {disaster}", flush=True)
         shutil.rmtree(folder)
         return True
 

@@ -6,9 +6,10 @@ import time
 
 from ..rig.threads import together, wait_until
 from ..store.limits import GUEST_PREFIX
-from .handhelds import SHAPES, Staff
+from .handhelds import SHAPES, Staff, Till
 from .history import DAY, PLENTY, SITES, Json, count_valid, is_wrongly_short
 from .servers import PATIENCE_S, DrawnCluster, comes_true
+from .sql_rules import OF_TABLES
 from .trade import Trade
 
 PATIENCE_MS = PATIENCE_S * 1000
@@ -34,8 +35,14 @@ def digest(staff: Staff) -> str:
     return str(must(staff, "read", prefixes=[{"scope": staff.home, "prefix": prefix} for prefix in SHAPES], digest=True)["digest"])
 
 
+def read_stock(office: Staff) -> list[Json]:
+    reports = [report for scope in (*SITES, "tour") for report in must(office, "stock", scope=scope)["items"]]
+    return [report for report in reports if report["item"].startswith(GUEST_PREFIX)]
+
+
 class Closing:
-    def __init__(self, cluster: DrawnCluster, trade: Trade, offices: list[Staff]) -> None:
+    def __init__(self, cluster: DrawnCluster, trade: Trade, offices: list[Staff], has_frozen_stock: bool) -> None:
+        self.has_frozen_stock = has_frozen_stock
         self.cluster = cluster
         self.trade = trade
         self.offices = offices
@@ -64,10 +71,6 @@ class Closing:
         together([(settle, office) for office in self.offices])
         return [parts for office in self.offices for parts in must(office, "audit", day=DAY, detached=True)["sales"]]
 
-    def read_stock(self) -> list[Json]:
-        reports = [report for scope in (*SITES, "tour") for report in must(self.office, "stock", scope=scope)["items"]]
-        return [report for report in reports if report["item"].startswith(GUEST_PREFIX)]
-
     def abandon_what_is_pending(self) -> None:
         for parts in self.read_books():
             if (parts["order"] or {}).get("state") == "pending":
@@ -84,16 +87,19 @@ class Closing:
     def come_to_rest(self) -> list[Json]:
         """Ends every shift, and waits until the seams have taken in every sale, refund and return."""
         def is_at_rest() -> bool:
-            reports = self.read_stock()
+            if self.has_frozen_stock:
+                self.cluster.release_frozen()  # Whatever comes back from an old loan or an old sale is frozen too.
+            reports = read_stock(self.office)
             time.sleep(1.5)
             is_held = any(holder["units"] and holder["holder"] in living for report in reports for holder in report["holders"])
-            return not is_held and all(report["sold"] == valid[report["item"]] for report in reports) and reports == self.read_stock()
+            is_booked = all(report["sold"] == valid[report["item"]] and not report["frozen"] for report in reports)
+            return not is_held and is_booked and reports == read_stock(self.office)
 
         together([(end_shift, one) for one in self.staff])
         living = {one.ready["holder"] for one in self.cluster.clients if one.ready}
         valid = count_valid(self.read_books())
         comes_true(is_at_rest)
-        return self.read_stock()
+        return read_stock(self.office)
 
     def look_at_shortages(self, reports: list[Json]) -> None:
         def shortages() -> list[Json]:
@@ -116,9 +122,9 @@ class Closing:
     def read_through_each_host(self) -> None:
         """A new handheld that can reach only one host must be shown what all the others are."""
         readers = []
-        for server in self.cluster.servers.values():
-            for site in {scope["scope"] for scope in server.status()["scopes"] if scope["hosted"]} & set(SITES):
-                readers.append((Staff(self.cluster, f"{site}-reader{server.number}", site, "member"), self.cluster.port(server.number)))
+        for site in SITES:
+            for number in self.cluster.overview()["placement"]["topology"]["scopes"][site]:
+                readers.append((Staff(self.cluster, f"{site}-reader{number}", site, "member"), self.cluster.port(number)))
         ports = {reader.name: port for reader, port in readers}
         with self.cluster.network.cut(lambda caller, port: ports.get(caller, port) != port):
             for reader, _ in readers:
@@ -127,16 +133,23 @@ class Closing:
             self.compare(self.staff + [reader for reader, _ in readers], "at the end")
 
     def voters(self) -> list[int]:
-        charters = json.loads(self.cluster.command("cluster", "show", "--json").stdout)["charters"]
-        return [len(charter["voters"]) for charter in charters.values()]
+        return [len(charter["voters"]) for charter in self.cluster.overview()["charters"].values()]
+
+    def read_tables(self, till: Staff) -> None:
+        tables = {name: must(till, "sql", sql=query)["rows"] for name, query in OF_TABLES.items()}
+        notices = must(till, "read", prefixes=[{"scope": till.home, "prefix": "board/own/"}])["rows"]
+        till.note("read its tables", site=till.home, tables=tables, notices=[row["value"] for row in notices])
 
     def read_everything(self) -> None:
         self.note("closed", reports=self.come_to_rest(), books=self.read_books())
         for one in self.staff:
-            must(one, "takings", day=DAY)
+            must(one, "takings", day=DAY, by_currency=True)
         for office in self.offices:
-            must(office, "takings", day=DAY, site=office.home)
+            must(office, "takings", day=DAY, site=office.home, by_currency=True)
+            office.ask("takings", day=DAY, site=office.home)
         self.read_through_each_host()
+        for till in (one for one in self.staff if isinstance(one, Till)):
+            self.read_tables(till)
         self.cluster.expect_leaders("at the end")
         comes_true(lambda: set(self.voters()) == {3})
         alarms = json.loads(self.cluster.command("status", "alarms", "--json", check=False).stdout)["alarms"]

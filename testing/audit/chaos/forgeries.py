@@ -6,14 +6,23 @@ from .history import PLENTY, Call, History, Json, lines_of
 
 Forgery = Callable[[list[Json]], None]
 FORGERIES: dict[Forgery, set[str]] = {}
+NEEDS: dict[Forgery, str] = {}
 
 
-def breaks(*rules: str) -> Callable[[Forgery], Forgery]:
+def breaks(*rules: str, needs: str = "founded") -> Callable[[Forgery], Forgery]:
+    """`needs` is a kind of note without which the forgery does not apply."""
     def register(forgery: Forgery) -> Forgery:
         FORGERIES[forgery] = set(rules)
+        NEEDS[forgery] = needs
         return forgery
 
     return register
+
+
+def for_record(record: list[Json]) -> dict[Forgery, set[str]]:
+    """Each disaster has rules that no other run is held to."""
+    kinds = {entry["what"] for entry in record}
+    return {forgery: rules for forgery, rules in FORGERIES.items() if NEEDS.get(forgery, "founded") in kinds}
 
 
 def notes(record: list[Json], what: str) -> list[Json]:
@@ -242,7 +251,7 @@ def leave_a_sale_pending(record: list[Json]) -> None:
     record.append({"what": "left pending", "sale": answered(record, "sell", outcome="confirmed")[-1].ok["sale"]})
 
 
-@breaks("a refund frees and pays for just its places")
+@breaks("a refund frees just its places")
 def free_another_unit(record: list[Json]) -> None:
     answered(record, "refund")[0].ok["lines"][0]["units"][0][0] += 1
 
@@ -262,7 +271,12 @@ def undo_refunds(record: list[Json]) -> None:
 
 @breaks("takings are the ledger's payments")
 def leave_out_a_drawer(record: list[Json]) -> None:
-    answered(record, "takings")[-1].ok["takings"].pop()
+    answered(record, "takings")[-1].ok["currencies"][-1]["takings"].pop()
+
+
+@breaks("two currencies are never added up")
+def add_pounds_to_euros(record: list[Json]) -> None:
+    next(line for line in errors(record, code="bad_request") if "currencies" in line["error"]["message"]).pop("error")
 
 
 @breaks("a bad code is refused")
@@ -300,3 +314,127 @@ def save_scans_twice(record: list[Json]) -> None:
 def invert_the_flags(record: list[Json]) -> None:
     for scan in listed_scans(record):
         scan["flagged"] = not scan["flagged"]
+
+
+@breaks("an alarm tells of a second credit, and only of that", "an alarm tells of a second entry")
+def silence_the_alarms(record: list[Json]) -> None:
+    notes(record, "inspected")[0]["alarms"].clear()
+
+
+@breaks("the lines share a discount, and each has its tax")
+def move_a_penny_to_another_line(record: list[Json]) -> None:
+    first, second = next(call.ok["lines"] for call in answered(record, "sell", outcome="confirmed") if len(call.ok["lines"]) == 2)
+    first["total"] += 1
+    second["total"] -= 1
+
+
+@breaks("the lines share a discount, and each has its tax")
+def round_tax_up(record: list[Json]) -> None:
+    next(call for call in answered(record, "sell") if call.ok.get("tax")).ok["lines"][0]["tax"] = 1000
+
+
+@breaks("the tenders add up to the total and the tip")
+def pocket_a_tip(record: list[Json]) -> None:
+    sale = next(call.ok for call in answered(record, "sell") if call.ok.get("tip"))
+    sale["tenders"][-1]["amount"] -= sale["tip"]
+
+
+@breaks("a sale is in the currency that it names, or in its site's")
+def sell_in_dollars(record: list[Json]) -> None:
+    answered(record, "sell", outcome="confirmed")[-1].ok["currency"] = "USD"
+
+
+@breaks("a refund pays its places' share, in its order's currency")
+def pay_back_the_full_price(record: list[Json]) -> None:
+    for call in answered(record, "refund"):
+        call.ok["total"] = sum(line["price"] * line["count"] for line in call.ok["lines"])
+
+
+@breaks("only the till that took a payment corrects it")
+def correct_anybodys_sale(record: list[Json]) -> None:
+    for entry in notes(record, "sent"):
+        if entry["line"]["op"] == "correct":
+            entry["who"] = "van"
+
+
+@breaks("a till's correction is made, and keeps the total")
+def change_a_total(record: list[Json]) -> None:
+    answered(record, "correct")[0].ok["total"] += 1
+
+
+@breaks("a till's correction is made, and keeps the total")
+def refuse_corrections(record: list[Json]) -> None:
+    fail(record, answered(record, "correct")[0], code="conflict")
+
+
+@breaks("a correction takes the place of the payment before it, once")
+def reverse_another_payment(record: list[Json]) -> None:
+    payments = (payment for parts in books(record) for payment in parts["ledger"]["payments"])
+    next(payment for payment in payments if payment.get("correction") == "reversal")["tenders"][0]["tender"] = "cheque"
+
+
+@breaks("a query never shows half a group")
+def query_a_sale_without_its_payment(record: list[Json]) -> None:
+    next(note for note in notes(record, "queried") if note["rows"])["rows"][0][-1] = 0
+
+
+@breaks("a query agrees with the reads around it")
+def query_stale_tables(record: list[Json]) -> None:
+    next(note for note in notes(record, "queried") if note["before"]["lines"])["rows"].clear()
+
+
+@breaks("only a full disk fails a query")
+def fail_a_query(record: list[Json]) -> None:
+    fail(record, answered(record, "sql")[-1], code="unavailable")
+
+
+@breaks("at rest, the tables have just the rows")
+def drop_a_row_of_a_table(record: list[Json]) -> None:
+    notes(record, "read its tables")[0]["tables"]["payments"].pop()
+
+
+@breaks("with its region down, a till has its receipt in time", needs="sold elsewhere")
+def park_late(record: list[Json]) -> None:
+    notes(record, "sold with its region down")[0]["since"] -= 60
+
+
+@breaks("a confirmed sale is in all four books", needs="sold elsewhere")
+def lose_a_parked_sale(record: list[Json]) -> None:
+    history = History(record)
+    [sale] = answered(record, "sell", group=notes(record, "sold with its region down")[0]["group"])
+    history.closed["books"].remove(history.books[sale.ok["sale"]])
+
+
+@breaks("other regions' customers wait for nothing in it", "all of an item that is made meanwhile can be sold", needs="sold elsewhere")
+def wait_for_a_dead_region(record: list[Json]) -> None:
+    notes(record, "sold elsewhere")[0].update(was_root_forced=False, old="unavailable", new="none_now")
+
+
+@breaks("the cluster waits for just those who are away", needs="struck")
+def overlook_a_till(record: list[Json]) -> None:
+    notes(record, "roll")[0]["listed"].pop()
+
+
+@breaks("the wait ends once they have called, or at the flag", "a handheld that need not wait can sync", needs="struck")
+def wait_for_good(record: list[Json]) -> None:
+    notes(record, "waited")[0]["is_over"] = False
+    notes(record, "served")[0]["is_served"] = False
+
+
+@breaks("nothing that a lost seam kept is free until it is released", needs="struck")
+def freeze_nothing(record: list[Json]) -> None:
+    for report in notes(record, "frozen")[0]["reports"]:
+        report["free"] += 1
+
+
+@breaks("another site's own stock is not frozen", needs="gave up")
+def freeze_everything(record: list[Json]) -> None:
+    for report in notes(record, "frozen")[0]["reports"]:
+        report["frozen"] += 1
+
+
+@breaks("a kill is not taken for a restore", needs="struck")
+def start_over_at_each_start(record: list[Json]) -> None:
+    [struck] = notes(record, "struck")
+    for note in (note for note in notes(record, "ready") if note["at"] > struck["at"]):
+        note["line"]["holder"] = str(note["at"])

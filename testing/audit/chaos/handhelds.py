@@ -15,6 +15,7 @@ from .servers import PATIENCE_S, DrawnCluster
 
 SHAPES = ("order/", "gate/", "board/")
 NUMBERS = itertools.count(1)
+NOTICES = {"name": "notices", "prefix": "board/own/", "columns": {"notice": {"type": "text", "from": "$value"}}}
 
 
 class Staff(Handheld):
@@ -28,16 +29,29 @@ class Staff(Handheld):
         self.counter = threading.Lock()
         self.skew_s = 0
         self.ready: Json = {}
+        self.is_gone = False
+        self.token = ""
+        self.keeps_token = False  # A recovery waits for each token that was made.
 
     def new_token(self, home: str) -> str:
         return str(make_token(self.given.binary, self.cluster.folder, home, self.name, self.role))
 
     def start(self) -> None:
-        self.launch(self.new_token(self.home), self.cluster.network.url(self.name))
+        if not (self.token and self.keeps_token):
+            self.token = self.new_token(self.home)
+        self.launch(self.token, self.cluster.network.url(self.name))
+
+    def destroy(self) -> None:
+        self.stop()
+        self.is_gone = True
+        self.note("disk lost", since=0)
+
+    def first_requests(self) -> list[Json]:
+        return [{"op": "watch", "prefix": prefix} for prefix in SHAPES]
 
     def open(self, lines: JsonLines) -> None:
-        for prefix in SHAPES:
-            while lines.call("watch", prefix=prefix) is None:
+        for request in self.first_requests():
+            while lines.call(**request) is None:
                 if lines.is_dead:
                     return
                 time.sleep(0.5)
@@ -98,6 +112,9 @@ class Gate(Staff):
 class Till(Staff):
     FAULTS = Gate.FAULTS | {"sell_out_offline": 1.5, "revoke": 1, "change_site": 0.7}
 
+    def first_requests(self) -> list[Json]:
+        return [*super().first_requests(), {"op": "declare_books", "days": [DAY]}, {"op": "declare_table", **NOTICES}]
+
     def has_nothing_pending(self) -> bool:
         """A pending sale takes rights whenever they come."""
         return self.ask("status").get("pending") == 0
@@ -115,6 +132,11 @@ class Till(Staff):
                     held = count_units(right)
                     self.note("sold offline", right=right, more=self.buy(right, held + 1, 0), all=self.buy(right, held, 0))
 
+    def has_uploads_accepted(self) -> bool:
+        """A lost region's roll call waits for this till's reinstatement, and `accept` for the roll call."""
+        done = self.cluster.command("cluster", "accept", self.ready["device"], check=False)
+        return not done.returncode or self.cluster.is_calling_the_roll
+
     def revoke(self) -> None:
         """The till is revoked while it trades, and is reinstated once it has heard so."""
         if not self.link:
@@ -125,7 +147,7 @@ class Till(Staff):
         wait_until(lambda: self.ask("status").get("barred") == "revoked", f"{self.name} knows that it is revoked")
         self.note("sold while revoked", answer=self.buy(PLENTY, 1, 0))
         if self.draw.random() < 0.3:
-            self.cluster.command("cluster", "accept", self.ready["device"])
+            wait_until(self.has_uploads_accepted, f"the uploads of {self.name} are accepted")
         self.cluster.command("cluster", "reinstate", self.ready["device"])
         wait_until(lambda: not self.ask("status").get("barred"), f"{self.name} knows that it is reinstated")
 

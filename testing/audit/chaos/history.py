@@ -12,6 +12,7 @@ DAY = "sun"
 SITES = ("east", "west")
 SEATS = [f"B{number}" for number in range(16)]
 PLENTY: Json = {"scope": "tour", "item": f"{GUEST_PREFIX}plenty"}
+CURRENCIES = {"east": "GBP", "west": "EUR"}
 # While the faults last, no customer asks for more of one item.
 COUNT_MAX = 3
 
@@ -123,6 +124,22 @@ class History:
     def has_forgotten(self, who: str, since: float, until: float = math.inf) -> bool:
         """Whether a handheld lost its disk in that time, or started afresh at another site."""
         return any(since < at < until for what in ("disk lost", "moved") for at in self.times(what, who))
+
+    def may_have_started_over(self, who: str, until: float) -> bool:
+        """Whether the cluster had been restored by then, or had lost that handheld's region."""
+        return any(note["at"] < until and who in note.get("devices", [who]) for note in self.notes["struck"])
+
+    def losses(self) -> list[Json]:
+        return [note for note in self.notes["struck"] if note["disaster"].startswith("loss")]
+
+    def holders_that_started_over(self) -> set[str]:
+        """Each holder that a handheld had when its region was lost, and then gave up."""
+        holders: set[str] = set()
+        for loss in self.losses():
+            before = {note["who"]: note["line"]["holder"] for note in self.notes["ready"] if note["at"] < loss["at"]}
+            later = [note for note in self.notes["ready"] if note["at"] > loss["at"] and note["who"] in loss["devices"]]
+            holders.update(before[note["who"]] for note in later if note["line"]["holder"] != before[note["who"]])
+        return holders
 
     def may_be_lost(self, call: Call) -> bool:
         """Only with its disk, and only if no receipt, `sync` or move came first."""

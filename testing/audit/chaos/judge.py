@@ -7,7 +7,7 @@ from pathlib import Path
 from ..rig.cluster import ALARMS
 from ..rig.record import read_lines
 from ..verdict import Verdict
-from . import gate_rules, sale_rules, stock_rules
+from . import disaster_rules, gate_rules, money_rules, sale_rules, sql_rules, stock_rules
 from .history import History, Json
 
 # Gates and tills that are out of contact cause the first two, and a till that loses its disk the third.
@@ -46,11 +46,18 @@ def judge_deadlines(history: History, verdict: Verdict) -> None:
 
 
 def judge_starts(history: History, verdict: Verdict) -> None:
+    """A restore or a lost region may give a handheld one new holder, and one more on each old disk that it gets."""
     for who in {note["who"] for note in history.notes["ready"]}:
+        has_started_over = False
         for before, after in itertools.pairwise(note for note in history.notes["ready"] if note["who"] == who):
-            if not history.has_forgotten(who, before["at"], after["at"]):
-                is_same = before["line"]["holder"] == after["line"]["holder"] and not after["line"]["restored"]
-                verdict.expect("a kill is not taken for a restore", is_same, before, after)
+            if history.has_forgotten(who, before["at"], after["at"]):
+                has_started_over = False
+            else:
+                is_same = before["line"]["holder"] == after["line"]["holder"]
+                may_differ = history.may_have_started_over(who, after["at"]) and not has_started_over
+                has_started_over |= not is_same
+                is_right = (is_same or may_differ) and not after["line"]["restored"]
+                verdict.expect("a kill is not taken for a restore", is_right, before, after)
     for note in history.notes["exit"]:
         last_ready = max((at for at in history.times("ready", note["who"]) if at < note["at"]), default=-math.inf)
         could_not_open = not note["has_opened"] or history.had_full_disk(note["who"], last_ready, note["at"])
@@ -66,7 +73,7 @@ def judge_registers(history: History, verdict: Verdict) -> None:
             replaced[edit["set"], edit["value"]] = last_shown.get((call.run, edit["set"]), set())
         for row in call.ok.get("rows", []):
             last_shown[call.run, row["key"]] = {row["value"], *row.get("others", [])}
-    for row in (row for call in history.calls["read"] for row in call.ok.get("rows", [])):
+    for row in (row for call in history.calls["read"] if "keys" in call.request for row in call.ok.get("rows", [])):
         shown = {row["value"], *row.get("others", [])}
         outlived = [value for value in shown if replaced[row["key"], value] & shown]
         verdict.expect("a write replaces what it saw, whatever the clocks say", not outlived, row, outlived)
@@ -80,6 +87,16 @@ def judge_registers(history: History, verdict: Verdict) -> None:
         verdict.expect("a detached read has the device's own edit", [row["value"] for row in note["rows"]] == [note["value"]], note)
 
 
+def is_of_lost_region(history: History, outcry: str) -> bool:
+    return bool(history.losses()) and "history was lost: this device has seen a cut that no server has" in outcry
+
+
+def is_true(history: History, alarm: Json) -> bool:
+    """`lost_history` may name a device of a site whose region was lost, since it may have seen the last moments."""
+    bereft = {name for note in history.notes["struck"] for name in note.get("devices", [])}
+    return alarm["kind"] in HONEST_ALARMS or (alarm["kind"] == "lost_history" and alarm["subject"] in bereft)
+
+
 def judge_cluster(history: History, verdict: Verdict) -> None:
     for note in history.notes["leaders"]:
         verdict.expect("every seam finds a leader", note["are_all_led"], note)
@@ -89,8 +106,15 @@ def judge_cluster(history: History, verdict: Verdict) -> None:
         verdict.expect("all who have synced show the same", all(len(found) == 1 for found in note["digests"]), note)
     [inspected] = history.notes["inspected"]
     verdict.expect("every seam ends with three voters", set(inspected["voters"]) == {3}, inspected["voters"])
-    verdict.expect("no log has a panic or an alarm", not inspected["outcries"], inspected["outcries"])
-    false_alarms = [alarm for alarm in inspected["alarms"] if alarm["kind"] not in HONEST_ALARMS]
+    outcries = [line for line in inspected["outcries"] if not is_of_lost_region(history, line)]
+    verdict.expect("no log has a panic or an alarm", not outcries, outcries)
+    false_alarms = [alarm for alarm in inspected["alarms"] if not is_true(history, alarm)]
+    kinds = {alarm["kind"] for alarm in inspected["alarms"]}
+    is_overpaid = any((parts["ledger"] or {}).get("overpaid") for parts in history.books.values())
+    verdict.expect("an alarm tells of a second credit, and only of that", ("ended_twice" in kinds) == is_overpaid, kinds, is_overpaid)
+    scans = [scan for parts in history.books.values() for scan in (parts["gate"] or {}).get("scans", [])]
+    if any(scan["repeats"] and scan["verdict"] == "admitted" for scan in scans):
+        verdict.expect("an alarm tells of a second entry", "second_scan" in kinds, kinds)
     counted = [name for counters in inspected["counters"] for name in (*ALARMS, "forged_groups", "second_creations") if counters[name]]
     verdict.expect("honest trade raises no alarm", not false_alarms and not counted, false_alarms, counted)
 
@@ -99,7 +123,7 @@ def judge(record: list[Json]) -> Verdict:
     history = History(record)
     verdict = Verdict()
     own = [judge_answers, judge_deadlines, judge_starts, judge_registers, judge_cluster]
-    for rules in (*own, *stock_rules.ALL, *sale_rules.ALL, *gate_rules.ALL):
+    for rules in (*own, *stock_rules.ALL, *sale_rules.ALL, *money_rules.ALL, *gate_rules.ALL, *sql_rules.ALL, *disaster_rules.ALL):
         rules(history, verdict)
     verdict.counts.update(f"{entry['what']}: {entry['fault']}" for entry in record if "fault" in entry)
     verdict.counts.update(f"sell: {call.ok.get('reason', call.ok['outcome'])}" for call in history.calls["sell"] if call.ok)

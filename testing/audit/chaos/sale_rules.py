@@ -1,10 +1,11 @@
-"""The rules for sales, refunds and money."""
+"""The rules for sales and refunds."""
 
 import collections
 import itertools
 
 from ..verdict import Verdict
-from .history import Call, History, Json, expand, lines_of, size, unstamped, valid_places
+from .history import Call, History, expand, lines_of, unstamped
+from .money_rules import due_lines
 
 
 def refunds_of(history: History, sale: str, line: str, place: int) -> list[Call]:
@@ -15,10 +16,6 @@ def refunds_of(history: History, sale: str, line: str, place: int) -> list[Call]
         return call.may_have_happened and line in call.request["lines"] and place in call.request.get("places", [place])
 
     return list(filter(may_end, history.on_sale["refund", unstamped(sale)]))
-
-
-def payments_of(parts: Json) -> list[Json]:
-    return list((parts.get("ledger") or {}).get("payments", []))
 
 
 def judge_names(history: History, verdict: Verdict) -> None:
@@ -37,9 +34,9 @@ def judge_names(history: History, verdict: Verdict) -> None:
 def judge_sales(history: History, verdict: Verdict) -> None:
     for call in history.confirmations:
         parts = history.books.get(call.ok["sale"], {})
-        asked = [(line["item"], size(line), line["price"]) for line in call.request["lines"]]
+        asked = [(line["item"], line["count"], line["price"]) for line in due_lines(call.request)]
         got = [(line["item"], line["count"], line["price"]) for line in call.ok["lines"]]
-        pairs = zip(call.request["lines"], call.ok["lines"], strict=False)
+        pairs = zip(due_lines(call.request), call.ok["lines"], strict=False)
         has_seats = all(want.get("seats", line["seats"]) == line["seats"] for want, line in pairs)
         verdict.expect("a sale is what was asked for", asked == got and has_seats, call)
         if lines_of(parts) or not history.may_be_lost(call):
@@ -69,7 +66,7 @@ def judge_refunds(history: History, verdict: Verdict) -> None:
         unit_at = dict(zip(expand(line["places"]), expand(line["units"]), strict=True))
         places, units = ({number for ended in call.ok["lines"] for number in expand(ended[key])} for key in ("places", "units"))
         is_as_asked = places <= set(call.request.get("places", unit_at)) and units == set(map(unit_at.get, places))
-        verdict.expect("a refund frees and pays for just its places", is_as_asked and call.ok["total"] == line["price"] * len(places), call)
+        verdict.expect("a refund frees just its places", is_as_asked, call)
         for place in places:
             paid_for[call.who, call.request["sale"], place].append(call)
     for (who, _, _), calls in paid_for.items():
@@ -82,38 +79,4 @@ def judge_refunds(history: History, verdict: Verdict) -> None:
         verdict.expect("the places that are ended were refunded", must <= set(expand(line["ended_places"])) <= may, sale, line, must, may)
 
 
-def judge_ledger(history: History, verdict: Verdict) -> None:
-    for call in history.confirmations + [call for call in history.calls["refund"] if call.has_succeeded]:
-        payments = payments_of(history.books.get(call.ok["sale"], {}))
-        found = [(one["amount"], one["till"], one["cashier"], one["tender"]) for one in payments if one["group"] == call.ok["group"]]
-        amount = -call.ok["total"] if call.request["op"] == "refund" else call.ok["total"]
-        if found or not history.may_be_lost(call):
-            told = (amount, call.who, call.request["cashier"], call.request["tender"])
-            verdict.expect("the ledger has each payment as its till was told it", found == [told], call, payments)
-    for parts in filter(lines_of, history.books.values()):
-        ledger = parts["ledger"] or {"balance": 0, "overpaid": 0}
-        worth = sum(line["price"] * valid_places(line) for line in lines_of(parts))
-        is_right = sum(payment["amount"] for payment in payments_of(parts)) == ledger["balance"] == worth - ledger["overpaid"]
-        verdict.expect("a balance is the price of what is valid, less what was overpaid", is_right, parts)
-
-
-def by_drawer(rows: list[Json]) -> collections.Counter[tuple[str, ...]]:
-    """A till that has enrolled afresh has a namesake, and takings then give each a tag."""
-    sums: collections.Counter[tuple[str, ...]] = collections.Counter()
-    for row in rows:
-        for figure in ("payments", "total"):
-            sums[unstamped(row["till"]), row["cashier"], row["tender"], figure] += row[figure]
-    return sums
-
-
-def judge_takings(history: History, verdict: Verdict) -> None:
-    payments = [payment for parts in history.books.values() for payment in payments_of(parts)]
-    for call in history.calls["takings"]:
-        key, value = ("site", call.request["site"]) if "site" in call.request else ("till", call.who)
-        if key == "site" or not history.has_forgotten(call.who, 0):
-            due = [payment | {"payments": 1, "total": payment["amount"]} for payment in payments if payment[key] == value]
-            is_right = by_drawer(call.ok["takings"]) == by_drawer(due) and call.ok["total"] == sum(row["total"] for row in due)
-            verdict.expect("takings are the ledger's payments", is_right, call)
-
-
-ALL = [judge_names, judge_sales, judge_pending, judge_refunds, judge_ledger, judge_takings]
+ALL = [judge_names, judge_sales, judge_pending, judge_refunds]

@@ -63,20 +63,34 @@ def staff_role() -> Json:
 class DrawnCluster(Cluster):
     def __init__(self, given: argparse.Namespace, note: Callable[..., float]) -> None:
         draw = random.Random(f"{given.seed}/layout")
+        self.regions: dict[int, str] = {}
+        self.is_calling_the_roll = False
+        self.sound_links = threading.Lock()  # No link fails while this is held.
+        hosts = self.lay_out(draw)
+        self.tuned_share = draw.choice([0, 0.5, 1])
+        super().__init__(given, hosts, {}, note, lambda path: Disk(path, given.may_mount))  # type: ignore[no-untyped-call]
+        if draw.random() < 0.25 and self.may_replace_silent_hosts():
+            self.command("cluster", "replace-after", 3)
+
+    def lay_out(self, draw: random.Random) -> dict[str, list[int]]:
+        """Gives each server its region, and returns each scope's hosts."""
         numbers = range(1, draw.randint(3, 6) + 1)
         scopes = [*SCOPES, *(f"stock{index}" for index in range(draw.randint(0, 2)))]
-        self.regions = draw.randint(1, 3)
-        self.tuned_share = draw.choice([0, 0.5, 1])
-        self.sound_links = threading.Lock()  # No link fails while this is held.
+        region_count = draw.randint(1, 3)
         hosts = {scope: draw.sample(numbers, 3) for scope in scopes}
-        super().__init__(given, hosts, {}, note, lambda path: Disk(path, given.may_mount))  # type: ignore[no-untyped-call]
-        if draw.random() < 0.25:
-            self.command("cluster", "replace-after", 3)
+        self.regions = {number: f"region{number % region_count}" for number in sorted(set().union(*hosts.values()))}
+        return hosts
+
+    def may_replace_silent_hosts(self) -> bool:
+        return True
+
+    def members(self, _hosts: dict[str, list[int]]) -> list[int]:
+        return list(self.regions)
 
     def init(self, numbers: list[int], _tuning: Json) -> None:
         text = 'root = "tour"\n'
         for number in numbers:
-            text += table("[[server]]", {"id": number, "address": self.address(number), "region": f"region{number % self.regions}"})
+            text += table("[[server]]", {"id": number, "address": self.address(number), "region": self.regions[number]})
         for scope, hosts in self.hosts.items():
             text += table("[[scope]]", {"name": scope, "hosts": hosts, "stock": scope not in SCOPES})
         config = self.given.folder / "cluster.toml"
@@ -100,6 +114,15 @@ class DrawnCluster(Cluster):
             assert time.monotonic() < deadline and "panicked" not in done.stderr, f"{words}: {done.stderr}"
             time.sleep(1)
         return done
+
+    def overview(self) -> Json:
+        return dict(json.loads(self.command("cluster", "show", "--json").stdout))
+
+    def was_root_forced(self) -> bool:
+        return bool(self.overview()["charters"][SCOPES[0]]["forced_at"])
+
+    def release_frozen(self) -> None:
+        self.command("release-frozen", "--accept-selling-twice")
 
     def running(self) -> list[Server]:
         return [server for server in list(self.servers.values()) if server.process.poll() is None]
@@ -172,9 +195,12 @@ class DrawnCluster(Cluster):
 
     def add_stock_scope(self, _victim: Server) -> None:
         scope = f"stock{len(self.hosts)}"
-        hosts = self.draw.sample(list(self.servers), 3)
+        hosts = self.draw_hosts(scope)
         self.command("cluster", "add-scope", scope, "--stock", "--hosts", ",".join(map(str, hosts)))
         self.hosts[scope] = hosts
+
+    def draw_hosts_with(self, _scope: str, newcomer: Server) -> list[int]:
+        return [newcomer.number, *self.draw.sample(sorted(self.servers.keys() - {newcomer.number}), 2)]
 
     def stay_dead(self, victim: Server) -> None:
         """The victim stays down until every seam is led without it. It may have just been given a scope."""
@@ -182,8 +208,8 @@ class DrawnCluster(Cluster):
             self.wait_until_repaired()
             self.expect_leaders("with all up")
             if self.draw.random() < 0.5:
-                hosts = [victim.number, *self.draw.sample(sorted(self.servers.keys() - {victim.number}), 2)]
-                self.command("cluster", "move", self.draw.choice(list(self.hosts)), "--no-wait", "--to", ",".join(map(str, hosts)))
+                scope = self.draw.choice(list(self.hosts))
+                self.command("cluster", "move", scope, "--no-wait", "--to", ",".join(map(str, self.draw_hosts_with(scope, victim))))
             victim.stop()
             time.sleep(2)  # A leader that has lost its majority takes a moment to say so.
             self.expect_leaders("with one server dead")

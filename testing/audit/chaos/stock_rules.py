@@ -97,7 +97,8 @@ def judge_rights(history: History, verdict: Verdict) -> None:
     for note in history.notes["held a while"]:
         rights = [right for right in note["rights"] if right["item"] == note["want"]["item"]]
         has_seats = set(note["want"].get("seats", [])) <= {seat for right in rights for seat in right["seats"]}
-        verdict.expect("a hold is never recalled", has_seats and sum(map(count_units, rights)) >= size(note["want"]), note)
+        if note["is_same_holder"] or not history.may_have_started_over(note["who"], note["at"]):
+            verdict.expect("a hold is never recalled", has_seats and sum(map(count_units, rights)) >= size(note["want"]), note)
     for note in history.notes["stocked up"]:
         verdict.expect("a forecast of what is plentiful is met", note["rights"], note)
     for note in history.notes["sold while revoked"]:
@@ -121,11 +122,16 @@ def judge_rest(history: History, verdict: Verdict) -> None:
 
 
 def judge_leaks(history: History, verdict: Verdict) -> None:
-    """Once all is sold, a unit is on a valid ticket, or with a holder whose disk was lost."""
-    stranded = set()
+    """Once all is sold, a unit is on a valid ticket, or with a holder whose disk was lost, or which started over when its region was."""
+    stranded = history.holders_that_started_over()
     for loss in history.notes["disk lost"]:
         holders = [note["line"]["holder"] for note in history.notes["ready"] if note["who"] == loss["who"] and note["at"] < loss["at"]]
         stranded.update(holders[-1:])
+    # An old disk from before a disaster starts over as it runs, and may be lost in turn before it has named that holder.
+    named = {note["line"]["holder"] for note in history.notes["ready"]}
+    unlucky = {loss["who"] for loss in history.notes["disk lost"] if history.may_have_started_over(loss["who"], loss["at"])}
+    holders = [holder for report in history.closed["reports"] for holder in report["holders"] if holder["holder"] not in named]
+    stranded.update(holder["holder"] for holder in holders if holder["name"] in unlucky)
     valid = count_valid(history.closed["books"])
     for report in history.closed["reports"]:
         lost = sum(count_units(holder) for holder in report["holders"] if holder["holder"] in stranded)

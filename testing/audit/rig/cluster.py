@@ -33,7 +33,7 @@ class Cluster:
         # With a loopback address of its own, a cluster can run beside any other.
         self.host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
         self.network = Network(self.host, FIRST_PORT)
-        numbers = sorted(set().union(*hosts.values()))
+        numbers = self.members(hosts)
         self.init(numbers, tuning)
         for number in numbers:
             self.add(number, "--found")
@@ -46,6 +46,9 @@ class Cluster:
         for node in [*self.clients, *self.servers.values()]:
             if node.process:
                 node.process.kill()
+
+    def members(self, hosts: dict[str, list[int]]) -> list[int]:
+        return sorted(set().union(*hosts.values()))
 
     def init(self, numbers, tuning):
         text = 'root = "tour"\n'
@@ -176,10 +179,17 @@ class Cluster:
         with self.disks[victim.number].full():
             self.linger()
 
+    def draw_hosts(self, _scope: str) -> list[int]:
+        return self.draw.sample(list(self.servers), 3)
+
+    def options_for_newcomer(self, _number: int, _victim: Server) -> list[str]:
+        return []
+
     def move(self, victim):
         """The victim dies while the scope moves."""
         self.wait_until_repaired()
-        move = ["cluster", "move", self.draw.choice(list(self.hosts)), "--to", ",".join(map(str, self.draw.sample(list(self.servers), 3)))]
+        scope = self.draw.choice(list(self.hosts))
+        move = ["cluster", "move", scope, "--to", ",".join(map(str, self.draw_hosts(scope)))]
         self.command(*move, "--no-wait")
         self.kill(victim)
         self.command(*move)
@@ -187,7 +197,7 @@ class Cluster:
     def replace(self, victim):
         self.wait_until_repaired()
         number = max(self.disks) + 1
-        self.command("cluster", "add-server", number, "--address", self.address(number), "--no-wait")
+        self.command("cluster", "add-server", number, "--address", self.address(number), "--no-wait", *self.options_for_newcomer(number, victim))
         self.add(number)
         self.wait_until_repaired()
         self.servers.pop(victim.number).stop()

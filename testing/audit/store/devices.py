@@ -38,8 +38,8 @@ class Handheld:
         parent = self.disk_note.read_text() if self.disk_note.exists() else None
         self.recorder.note("remark", {"run": self.run, "parent": parent, "home": self.home, "phase": self.given.phase})
         self.disk_note.write_text(self.run)
-        token, log = make_token(self.given.binary, self.given.cluster, self.home, self.name), self.given.record / f"{self.name}.log"
-        self.device = Device(self.given.binary, self.files, token, log, self.recorder.note)
+        token = None if self.given.enrolled else make_token(self.given.binary, self.given.cluster, self.home, self.name)
+        self.device = Device(self.given.binary, self.files, token, self.given.record / f"{self.name}.log", self.recorder.note)
         self.workload = Workload(self.device, self.run, self.home, self.recent_sales)
 
     def work(self, until):
@@ -132,6 +132,7 @@ def add_options(parser):
     parser.add_argument("--rate", type=float, default=15, help="the most actions a second, for each device")
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--fault-gap-s", type=float, default=25, help="the mean for each device; 0 for no faults")
+    parser.add_argument("--enrolled", action="store_true", help="make no tokens, which a recovery would wait for; not with faults")
 
 
 def drive(given):
