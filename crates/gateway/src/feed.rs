@@ -25,7 +25,7 @@ use anyhow::Result;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Row, Scope};
-use seamline_tickets::archive::{Standing, day_of_sales, marker_for};
+use seamline_tickets::archive::{Stage, Standing, day_of_sales, marker_for};
 use seamline_tickets::{Books, Roster, may_be_erased};
 
 use super::delivery::{Delivery, Spool};
@@ -150,6 +150,10 @@ impl Feed {
         let next = Position { number: self.position.number + 1, ..self.position };
         let mut archived = self.archived_by(delivery, next)?;
         let transaction = self.database.transaction()?;
+        for marker in archived.keys() {
+            // Followers must be sent it, even if it is unchanged.
+            transaction.execute("DELETE FROM rows WHERE key = ?1", [marker])?;
+        }
         let mut put = |key: &str, row: &Row| {
             if row.is_empty()
                 && let Some(last_number) = marker_for(key).and_then(|marker| archived.get_mut(&marker))
@@ -226,23 +230,34 @@ impl Feed {
         Ok(())
     }
 
-    /// The markers that some changes raise, each with the number before which the feed itself may have lacked some of its rows.
+    /// The markers of the archives in some changes, each with the number before which the feed itself may have lacked some of its rows.
     fn archived_by(&self, delivery: &impl Delivery, next: Position) -> Result<BTreeMap<String, i64>> {
-        let (mut archived, mut standings) = (BTreeMap::new(), Vec::new());
+        let day_of = |key: &str| day_of_sales(self.scope, key);
+        let (mut archived, mut unraised, mut standings) = (BTreeMap::new(), Vec::new(), Vec::new());
         delivery.for_each(|entry| {
-            if day_of_sales(entry.scope, &entry.key).is_some()
-                && entry.row.value() > self.row(&entry.key)?.value()
-            {
-                archived.insert(entry.key.clone(), 0);
+            if day_of(&entry.key).is_some() && !entry.is_removed() {
+                if entry.row.value() > self.row(&entry.key)?.value() {
+                    archived.insert(entry.key.clone(), 0);
+                } else {
+                    unraised.push(entry.key.clone());
+                }
             }
             standings.extend(Standing::of(entry));
             Ok(())
         })?;
         // An archive is announced after it has read its rows. So a feed that had heard of it had them all.
-        for Standing { key, .. } in standings {
-            if let Some(number) = marker_for(&key).and_then(|marker| archived.get_mut(&marker))
-                && self.row(&key)?.is_empty()
-            {
+        for Standing { key, stage, .. } in standings {
+            let Some(marker) = marker_for(&key) else { continue };
+            if !self.row(&key)?.is_empty() {
+                continue;
+            }
+            // A restore lowers markers. So an archive after one may leave them no higher than the feed last saw them.
+            if matches!(stage, Stage::Removed(1..) | Stage::Finished) {
+                for other in unraised.iter().filter(|other| day_of(other) == day_of(&marker)) {
+                    archived.insert(other.clone(), 0);
+                }
+            }
+            if let Some(number) = archived.get_mut(&marker) {
                 *number = next.number;
             }
         }
