@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use seamline_core::erasure::{blanked, erasable};
+use seamline_core::erasure::{PUT_AWAY_KEY, blanked, erasable};
 use seamline_core::{Dot, Edit, Op, Position, Row, Scope, Units, codec};
 
-use super::State;
 use super::layout::{self, Changes, Drawer};
 use super::merge::Marks;
 use super::spill::Shelf;
+use super::{PARKED_PREFIX, State};
 use crate::disk::Result;
 use crate::frontier::Frontier;
 
@@ -44,6 +44,20 @@ impl State {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether the files must be rewritten after an edit. No erasure blanks a parked group, and a restore may have repeated one
+    /// long before that group's row is removed.
+    pub(super) fn leaves_details_in_files(&self, edit: &Edit) -> Result<bool> {
+        if matches!(edit.op, Op::Remove { .. }) && edit.key.starts_with(PARKED_PREFIX) {
+            return Ok(self.floor_request()?.is_some());
+        }
+        Ok(matches!(edit.op, Op::Erase(..)) || edit.key == PUT_AWAY_KEY)
+    }
+
+    /// The last tally, and the cut that the floor has yet to pass for it. None if the cluster has never erased anything.
+    fn floor_request(&self) -> Result<Option<(i64, Option<Position>)>> {
+        layout::load(&*self.store, layout::RECLAIM_AT_FLOOR)
     }
 
     fn early_erasure<'a>(
@@ -87,8 +101,7 @@ impl State {
     /// Asks for the files to be rewritten once more, when the floor has passed an erasure. Any server's may have the erased
     /// value in a stored tail of the log, or in a scope that it has dropped. Returns whether that time is now.
     pub fn reclaim_below(&mut self, floor: &Frontier, tally: i64) -> Result<bool> {
-        let old: (i64, Option<Position>) =
-            layout::load(&*self.store, layout::RECLAIM_AT_FLOOR)?.unwrap_or_default();
+        let old = self.floor_request()?.unwrap_or_default();
         let (mut new, mut changes) = (old, Changes::default());
         if let Some(cut) = new.1.take_if(|cut| floor.includes(*cut)) {
             changes.push((layout::RECLAIM.into(), Some(codec::encode(&cut))));
