@@ -79,7 +79,8 @@ pub fn list(names: &[impl ToString]) -> String {
 impl Shortfall {
     /// What an operator can do about any of them.
     pub const REMEDY: &str = "Try again once they are in touch. If one is gone for good, start it with an empty disk, or \
-        `seamline cluster replace` it and then `shut-out` it. If a whole region is, use `seamline cluster give-up-region`";
+        `seamline cluster replace` it and then `shut-out` it. If a whole region is, use `seamline cluster give-up-region`. \
+        While that command still waits for devices, the servers named here have their edits: KEEP those disks, and repeat it";
 }
 
 #[cfg(test)]

@@ -267,8 +267,8 @@ fn report_next_steps(new: &ClusterDirectory, items: u64, has_new_root: bool, rep
         reporter,
         "
 The unsold stock of all {items} items is frozen, since it may have been sold after the backup.
-Erasures up to the last `cluster`, `backup` or `erase` command were repeated. A later one comes back only with the device
-that made it, or with the till that made the sale.
+Erasures were repeated up to the last `cluster`, `backup` or `erase` command with this --cluster, which a timer's backup is not.
+A later one comes back only with the device that made it, or with the till that made the sale.
 
 Next:
 1. Stop any of the old servers that still run.
