@@ -4,7 +4,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, line, result, seat, until
+from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, line, result, seat, sync, until
 
 SURVIVORS = range(4, 10)
 GIVE_UP = ("cluster", "give-up-region", "a")
@@ -106,6 +106,66 @@ def test_only_the_stock_that_a_lost_region_had_is_frozen_and_its_gateway_is_hear
     expect(not cluster.alarm_names("DoubleSpend"), "a false alarm is raised")
 
 
+def resell_in_the_last_moments() -> tuple[Cluster, Device, Device]:
+    """A desk refunds seat 14C, and a till sells it again, as north's region is lost. Both are left offline."""
+    cluster, till = three_regions()
+    desk = cluster.device("supervisor", "desk")
+    first = till.sell(1, seat("14C"))["sale"]
+    sync(till, desk)
+    cluster.backup()  # It waits until the far hosts have the sale.
+    cluster.network.split({1, 2, 3, till.name, desk.name}, SURVIVORS)
+    desk.ask("refund", sale=first)
+    assert desk.syncs()
+    until(lambda: result(till.offer(2, seat("14C"))) == "confirmed")
+    assert till.syncs()
+    till.offline()
+    desk.offline()
+    cluster.kill(1, 2, 3)
+    cluster.network.split()
+    until(lambda: "tour" in cluster.leaders(*SURVIVORS))
+    return cluster, till, desk
+
+
+def double_spends(cluster: Cluster) -> int:
+    return sum(cluster.status(number)["counters"]["double_spends"] for number in SURVIVORS)
+
+
+@mark.fixed("give-up-resale")
+@mark.parametrize("refund_comes", [True, False])
+def test_a_resale_that_is_merged_at_the_flag_counts_as_a_double_spend_only_if_its_refund_stays_away(refund_comes: bool) -> None:
+    cluster, till, desk = resell_in_the_last_moments()
+    assert "Its scopes serve" in cluster.command(*GIVE_UP).said
+    till.online()
+    if CONTROL and refund_comes:
+        desk.online()
+        until(lambda: cluster.command(*GIVE_UP).worked)
+    else:
+        until(lambda: "north/till" not in cluster.command(*GIVE_UP).said)
+        cluster.must(*GIVE_UP, FLAG)
+        assert cluster.alarm_names("double_spend")
+    if refund_comes:
+        assert desk.online().syncs()
+        expect(not eventually(lambda: double_spends(cluster), 40), "the seat has one buyer, and servers count a double spend")
+        assert all(alarm["kind"] != "double_spend" for alarm in cluster.alarms())
+    else:
+        expect(eventually(lambda: double_spends(cluster), 90), "a seat has two tickets, and no server counts that")
+
+
+@mark.fixed("give-up-unmergeable")
+def test_a_roll_call_that_lacks_a_server_ends_only_with_the_second_flag() -> None:
+    cluster, till = three_regions()
+    lose_a_sale(cluster, till)
+    assert "Its scopes serve" in cluster.command(*GIVE_UP).said
+    cluster.kill(9)
+    first = cluster.begin(*GIVE_UP, FLAG)
+    expect(not eventually(lambda: first.poll() is not None, 30), "the roll call ends, although a server may hold some of its causes")
+    first.kill()
+    expect(cluster.command(*GIVE_UP, FLAG, "--accept-losing-edits").worked, "nothing ends the roll call")
+    expect(eventually(lambda: "recovering" not in {alarm["kind"] for alarm in cluster.alarms()}, 30, 1), "the roll call goes on")
+    cluster.start(9)  # A cut counts as lost only while every member serves.
+    expect(till.online().syncs(90), "the till is still shown nothing")
+
+
 @mark.fixed("give-up-interrupted")
 def test_a_region_is_given_up_although_the_command_is_interrupted() -> None:
     cluster, till = three_regions()
@@ -187,3 +247,33 @@ def test_a_till_that_calls_is_heard_although_one_host_of_its_site_is_outside_the
     cluster.network.split()
     until(lambda: "tour" in cluster.leaders(*SURVIVORS))
     expect(eventually(lambda: cluster.command(*GIVE_UP).worked, 90), "a till that calls is said to be absent")
+
+
+@mark.fixed("give-up-release")
+def test_release_frozen_waits_for_a_lost_regions_tills_and_speaks_of_no_restore() -> None:
+    cluster, till = three_regions()
+    lose_a_sale(cluster, till)
+    assert "nothing can be released" in cluster.command(*GIVE_UP).said
+    for flags in [] if CONTROL else [[], [FLAG]]:
+        worked, said = cluster.command("release-frozen", *flags)
+        expect(not worked and "give-up-region a" in said, f"while a till is waited for: {said}")
+    assert till.online().syncs(90)
+    cluster.must(*GIVE_UP)
+    said = cluster.command("release-frozen").said + cluster.must("release-frozen", FLAG)
+    expect("last moments" in said and "Released 1 units" in said and "backup" not in said, said)
+
+
+@mark.fixed("give-up-vouch")
+def test_a_cut_that_was_lost_with_its_region_refuses_no_vouch() -> None:
+    cluster, till = three_regions()
+    lose_a_sale(cluster, till)
+    if CONTROL:
+        cluster.must(*GIVE_UP, FLAG)
+    else:
+        till.online()
+        until(lambda: cluster.command(*GIVE_UP).worked)
+    cluster.wait_until_well(*SURVIVORS)
+    cluster.kill(8, 9)
+    cluster.start(8)
+    until(lambda: cluster.serves(8))
+    expect(eventually(lambda: cluster.command("cluster", "vouch", "8", FLAG).worked, 30, 1), "a true vouch is refused")

@@ -122,6 +122,9 @@ enum Command {
         /// Stop waiting for its tills, although a sale may then be missing while its refund shows
         #[arg(long)]
         accept_selling_twice: bool,
+        /// Do not wait for servers either, although any of the region's last edits may then show before its causes
+        #[arg(long, requires = "accept_selling_twice")]
+        accept_losing_edits: bool,
     },
     /// Remove every version of a register, however many and large. This cannot be undone
     RemoveRow {
@@ -251,8 +254,8 @@ fn change(command: Command) -> Change {
         Command::Vouch { ids: servers, accept_selling_twice: it } => {
             Change::Vouch(ids(servers), SellTwice(it))
         }
-        Command::GiveUpRegion { region, accept_selling_twice: it } => {
-            Change::GiveUpRegion(region, SellTwice(it))
+        Command::GiveUpRegion { region, accept_selling_twice, accept_losing_edits } => {
+            Change::GiveUpRegion(region, SellTwice(accept_selling_twice), LoseEdits(accept_losing_edits))
         }
         Command::ForceSeam { scope, accept_selling_twice: it } => Change::ForceSeam(scope, SellTwice(it)),
         Command::RemoveRow { scope, key, accept_losing_edits: it } => {

@@ -5,12 +5,12 @@
 //!
 //! | stage | until | meanwhile |
 //! | --- | --- | --- |
-//! | calling | each home has heard all its devices | only the devices that have started over wait |
+//! | calling | each home has heard all its devices, or an operator has excused the rest | only the devices that have started over wait |
 //! | merging | each home has merged the last group that any of them had offered to a host | nobody is shown anything |
 //! | over | | the rest is merged like any backlog, since all its causes are in the cut |
 //!
 //! Each step is a version of one row, and follows all that it rests on. So every cut with a group that lacks a cause also has the
-//! row as merging, and no server need be asked to stop. An operator's flag ends any stage.
+//! row as merging, and no server need be asked to stop. If servers that a stage needs are gone, an operator can end it.
 //!
 //! | key in the root | value |
 //! | --- | --- |
@@ -38,6 +38,7 @@ pub struct LostRegion {
     heard: BTreeSet<Scope>,
     merged: BTreeSet<Scope>,
     is_accepted: bool,
+    excuses_absent: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +59,7 @@ enum Step {
     Heard(u64, Scope),
     Merged(u64, Scope),
     Accepted(u64),
+    Excused(u64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -123,6 +125,7 @@ impl LostRegion {
                 Step::Heard(number, home) if number == lost.number() => _ = lost.heard.insert(home),
                 Step::Merged(number, home) if number == lost.number() => _ = lost.merged.insert(home),
                 Step::Accepted(number) => lost.is_accepted |= number == lost.number(),
+                Step::Excused(number) => lost.excuses_absent |= number == lost.number(),
                 Step::Began(_) | Step::Heard(..) | Step::Merged(..) => {}
             }
         }
@@ -168,6 +171,11 @@ impl LostRegion {
         }
     }
 
+    /// Whether the devices that have not answered are no longer waited for.
+    pub fn excuses_absent(&self) -> bool {
+        self.excuses_absent
+    }
+
     pub fn has_heard(&self, home: Scope) -> bool {
         self.heard.contains(&home) || self.merged.contains(&home)
     }
@@ -188,7 +196,12 @@ impl LostRegion {
         version(Self::key(current.topology.incarnation), &step(self.number(), home), current)
     }
 
-    /// The group for an operator's flag.
+    /// The group that excuses them. The other devices' groups are still merged out of sight.
+    pub fn excuse(&self, current: &Current) -> Group {
+        version(Self::key(current.topology.incarnation), &Step::Excused(self.number()), current)
+    }
+
+    /// The group that ends any stage at once.
     pub fn acceptance(&self, current: &Current) -> Group {
         version(Self::key(current.topology.incarnation), &Step::Accepted(self.number()), current)
     }

@@ -6,19 +6,20 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_device::{Device, ItemReport, Scope, StockChange};
+use seamline_device::{Device, ItemReport, Scope, Shape, StockChange};
+use seamline_server::{LostRegion, RollStage};
 use tokio::time::{Instant, sleep};
 
 use self::stocktake::Stocktake;
 use crate::Reporter;
 use crate::config::ClusterDirectory;
 use crate::import::open_operator;
+use crate::terminal::printable;
 use crate::{errand, progress};
 
-const WARNING: &str = "nothing was released. Any of these units may have been sold after the backup, or in a lost region's \
-last moments, and those sales lost. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
+const WARNING: &str = "and those sales lost. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
 take stock, leave out what did sell with --except, and then add --accept-selling-twice";
 /// How long a host may take to show a release that its seam has answered.
 const SHOWING_TIME: Duration = Duration::from_secs(10);
@@ -60,7 +61,8 @@ async fn release(
 ) -> Result<()> {
     let Options { prefix, except, accept_selling_twice, .. } = options;
     let (mut total, mut left, mut reports) = (0, 0, Vec::new());
-    errand::hear_all_receipts(device).await?.context("nothing was released")?;
+    let is_restored = device.topology()?.incarnation.is_restored();
+    let has_lost_region = hear_all_tills(device).await?.number() > 0;
     for scope in scopes {
         let (reading, done) = (device.stock_report(scope, true), reports.len() as u64);
         reports.push((
@@ -108,18 +110,54 @@ async fn release(
         }
     }
     if total > 0 && !accept_selling_twice {
-        bail!(WARNING);
+        let when = when_sales_were_lost(is_restored, has_lost_region);
+        bail!("nothing was released. Any of these units may have been sold {when}, {WARNING}");
     } else if left > 0 {
         bail!(
             "{left} of those units are still frozen, since late sales were waiting that might name them: run this again"
         );
     }
     say!(reporter, "Released {total} units.");
-    warn!(
-        reporter,
-        "After a restore, last: take a backup, and make new operators' certificates, spares' keys and unused tokens, since the old ones have ended."
-    );
+    if is_restored && !has_lost_region {
+        warn!(
+            reporter,
+            "After a restore, last: take a backup, and make new operators' certificates, spares' keys and unused tokens, since the old ones have ended."
+        );
+    }
     Ok(())
+}
+
+/// Fails unless the cut has every receipt, and no lost region's devices are waited for.
+async fn hear_all_tills(device: &Device) -> Result<LostRegion> {
+    // This goes first, so that the cut has an operator's flag of a moment ago. A roll call is the better reason for its failure.
+    let heard = errand::hear_all_receipts(device).await;
+    let lost = lost_region(device).await.context("nothing was released")?;
+    ensure!(
+        lost.stage() == RollStage::Over,
+        "nothing was released, since the devices of region {region} are still waited for, and may have sold frozen units. \
+        `seamline cluster give-up-region {region}` lists them",
+        region = printable(lost.region())
+    );
+    heard?.context("nothing was released")?;
+    Ok(lost)
+}
+
+fn when_sales_were_lost(is_restored: bool, has_lost_region: bool) -> &'static str {
+    match (is_restored, has_lost_region) {
+        (true, true) => "after the backup, or in a lost region's last moments",
+        (false, true) => "in a lost region's last moments",
+        (true, false) => "after the backup",
+        (false, false) => "by a seam that was forced",
+    }
+}
+
+/// The latest region that was given up since the last restore.
+async fn lost_region(device: &Device) -> Result<LostRegion> {
+    let topology = device.topology()?;
+    let shape = Shape::new(topology.root, LostRegion::key(topology.incarnation));
+    let entries = errand::Rows::new(device, shape.clone()).all().await?;
+    let entry = entries.iter().find(|entry| entry.key == shape.prefix);
+    Ok(entry.map(|entry| LostRegion::of_row(&entry.row)).unwrap_or_default())
 }
 
 async fn release_items(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seamline_core::rights::DEBT_PREFIX;
 use seamline_core::{Scope, ServerId, ServerInfo, Units};
-use seamline_server::{Absence, DeviceAnswer, DeviceCall, Epoch, Order, RollStage, Unsound};
+use seamline_server::{Absence, DeviceAnswer, DeviceCall, Epoch, LostRegion, Order, RollStage, Unsound};
 
 use crate::dice::Dice;
 use crate::oracle::{Stock, agreed_scopes};
@@ -199,11 +199,16 @@ pub(crate) fn give_the_flag(world: &mut World) -> Verdict {
     insist(world, |world| {
         let lost = world.lost_region_at(steward).filter(|lost| lost.number() == number);
         if lost.as_ref().is_none_or(|lost| lost.stage() != RollStage::Over) {
-            let homes = lost.iter().flat_map(|lost| lost.homes());
-            let affected =
-                world.handhelds.iter().filter(|it| homes.clone().any(|home| *home == it.identity.home));
-            world.oracle.accept_loss_of(&affected.flat_map(|it| it.memory.writers.clone()).collect());
-            world.call(steward, root, DeviceCall::EndRollCall(number));
+            // Only a device that the roll has not heard is excused.
+            if let Some(lost) =
+                lost.filter(|lost| lost.stage() == RollStage::Calling && !lost.excuses_absent())
+                && let Some(absent) = absent_of_every_home(world, &lost)
+            {
+                let writers =
+                    absent.iter().flat_map(|&(device, _)| world.handhelds[device].memory.writers.clone());
+                world.oracle.accept_loss_of(&writers.collect());
+                world.call(steward, root, DeviceCall::ExcuseAbsent(number));
+            }
             return Some("the flag never counts".into());
         }
         None
@@ -244,19 +249,26 @@ fn end_the_roll_call(world: &mut World) -> Verdict {
 
 /// The devices that the roll call waits for.
 pub(crate) fn absent(world: &mut World) -> Vec<(usize, Absence)> {
-    let (lost, mut all) = (world.lost_region_at(world.plan.steward).unwrap_or_default(), Vec::new());
-    for &home in lost.homes() {
-        let hosts = world.plan.topology.hosts(home);
-        let absent =
-            hosts.into_iter().find_map(|host| match world.call(host, home, DeviceCall::Undelivered)? {
-                DeviceAnswer::Undelivered(absent) => Some(absent),
-                _ => None,
-            });
-        for (identity, absence) in absent.into_iter().flatten() {
-            all.extend(world.handhelds.iter().position(|it| it.identity == identity).map(|it| (it, absence)));
-        }
-    }
-    all
+    let lost = world.lost_region_at(world.plan.steward).unwrap_or_default();
+    lost.homes().iter().filter_map(|&home| absent_of(world, home)).flatten().collect()
+}
+
+/// None if no host of some home answers.
+fn absent_of_every_home(world: &mut World, lost: &LostRegion) -> Option<Vec<(usize, Absence)>> {
+    let lists: Option<Vec<_>> = lost.homes().iter().map(|&home| absent_of(world, home)).collect();
+    Some(lists?.concat())
+}
+
+fn absent_of(world: &mut World, home: Scope) -> Option<Vec<(usize, Absence)>> {
+    let hosts = world.plan.topology.hosts(home);
+    let absent =
+        hosts.into_iter().find_map(|host| match world.call(host, home, DeviceCall::Undelivered)? {
+            DeviceAnswer::Undelivered(absent) => Some(absent),
+            _ => None,
+        })?;
+    let place =
+        |(identity, absence)| Some((world.handhelds.iter().position(|it| it.identity == identity)?, absence));
+    Some(absent.into_iter().filter_map(place).collect())
 }
 
 /// A seam outside the region freezes only what a site inside has given back.

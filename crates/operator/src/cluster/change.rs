@@ -49,7 +49,7 @@ pub enum Change {
     /// Restart a seam that has lost its quorum.
     ForceSeam(Scope, SellTwice),
     /// Go on without a region that is lost.
-    GiveUpRegion(String, SellTwice),
+    GiveUpRegion(String, SellTwice, LoseEdits),
     /// Remove every version of the register with this key.
     RemoveRow(Scope, String, LoseEdits),
     /// List what a recovery lacks, and give that up if the risk is accepted.

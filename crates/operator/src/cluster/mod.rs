@@ -260,8 +260,8 @@ async fn agree(
         }
         Change::ForceSeam(_, SellTwice(false)) => bail!(FORCE_WARNING),
         Change::ForceSeam(scope, _) => order_to_force(operator, scope).await?,
-        Change::GiveUpRegion(region, flag) => {
-            return recovery::give_up_region(operator, region, flag).await.map(|()| None);
+        Change::GiveUpRegion(region, stock, edits) => {
+            return recovery::give_up_region(operator, region, stock, edits).await.map(|()| None);
         }
         Change::Recovery(edits, stock, json) => {
             return recovery::run(operator, edits, stock, json).await.map(|()| None);

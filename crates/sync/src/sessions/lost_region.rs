@@ -17,8 +17,9 @@ use super::{Phase, Session, Sessions};
 
 #[derive(Default)]
 pub(super) struct RegionRoll {
-    /// All that the members held at some time after the loss with this number. Any of it may be a cause of a parked group.
-    held: Option<(u64, Frontier)>,
+    /// All that the members held at some time after the loss with this number, and after its absent devices were excused if they
+    /// were. Any of it may be a cause of a parked group, or the reply of a device that the operator was not told of as absent.
+    held: Option<((u64, bool), Frontier)>,
     /// The topology's version and the count of enrolments, when this server last wrote its [`Knowledge`].
     known_at: Option<(u64, i64)>,
 }
@@ -131,9 +132,11 @@ impl Sessions {
         self.ask_devices(&region, current)?;
         for &home in homes.iter().filter(|&&home| region.awaits(home)) {
             let roll = region.roll(home, current)?;
+            let awaits_nobody = region.excuses_absent()
+                || roll.iter().all(|(_, reply)| reply.is_ok())
+                || fail_point!("roll-call-awaits-nobody");
             let is_heard = region.has_heard(home)
-                || ((roll.iter().all(|(_, reply)| reply.is_ok()) || fail_point!("roll-call-awaits-nobody"))
-                    && self.has_all_that_is_left(region.number(), peers, current));
+                || (awaits_nobody && self.has_all_that_is_left(&region, peers, current));
             if !is_heard {
                 continue;
             }
@@ -174,11 +177,11 @@ impl Sessions {
     }
 
     /// Whether the cut has all that any member held when the region was gone.
-    fn has_all_that_is_left(&mut self, loss: u64, peers: &Peers, current: &Current) -> bool {
-        let held = &mut self.region_roll.held;
-        if held.as_ref().is_none_or(|(number, _)| *number != loss) {
+    fn has_all_that_is_left(&mut self, region: &LostRegion, peers: &Peers, current: &Current) -> bool {
+        let (held, occasion) = (&mut self.region_roll.held, (region.number(), region.excuses_absent()));
+        if held.as_ref().is_none_or(|(earlier, _)| *earlier != occasion) {
             let census = (peers.census)().filter(|it| it.absent.is_empty() && it.is_complete);
-            *held = census.map(|census| (loss, census.held));
+            *held = census.map(|census| (occasion, census.held));
         }
         held.as_ref().is_some_and(|(_, held)| self.outbox.await_frontier(held, current.state))
     }

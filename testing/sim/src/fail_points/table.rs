@@ -64,6 +64,8 @@ pub(super) const GUARDS: &[Guard] = &[
     // Nobody is shown a cut until every group that may be a cause is merged.
     Guard::seeds("cut-amid-a-lost-regions-groups", Abandonment, &[Causality]),
     Guard::seeds("pause-ends-before-the-merge", Abandonment, &[Causality]),
+    // An operator's flag ends only the wait for devices.
+    Guard::seeds("flag-skips-the-pause", Abandonment, &[Causality]),
     // A run that was parked before its till started over waits for the earlier ones that are parked afterwards.
     Guard::scene("late-run-overtakes-its-elder", giving_up::a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_it, &[Causality]),
     // A till answers once all that it has is on servers.

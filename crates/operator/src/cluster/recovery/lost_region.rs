@@ -1,7 +1,8 @@
 //! `seamline cluster give-up-region`: going on without a region that is lost, and without a restore.
 //!
 //! It gives one order, and the servers do the rest: they force the region's seams, freeze their stock, and [call the roll](LostRegion)
-//! of its devices. So the command only watches, and may be interrupted or repeated. Its flag ends the roll call.
+//! of its devices. So the command only watches, and may be interrupted or repeated. One flag ends the wait
+//! for devices. A second skips the pause in which the others' edits are merged, for when that cannot end.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use seamline_server::{
 };
 use tokio::time::sleep;
 
-use crate::cluster::change::SellTwice;
+use crate::cluster::change::{LoseEdits, SellTwice};
 use crate::operator::Operator;
 use crate::terminal::printable;
 
@@ -27,6 +28,9 @@ const STILL_WAITING: &str = "those devices are still waited for, so each device 
 const MAY_END: &str =
     "The wait ends by itself once they have delivered. To stop waiting, add --accept-selling-twice";
 const CANNOT_END: &str = "Some cannot account for their past, so only --accept-selling-twice ends the wait. Let the others call first";
+const MERGING: &str = "No more devices are waited for. Their edits are merged once every server runs, and most hosts of each scope \
+    have a copy. If servers are gone for good and cannot be replaced, run this with --accept-selling-twice --accept-losing-edits: edits \
+    may then show before their causes.";
 const FROZEN: &str = "The stock that its seams had is frozen. Check it against the payments of any till that is listed above, and \
     then run `seamline release-frozen`.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each.";
 
@@ -34,6 +38,7 @@ pub async fn give_up_region(
     operator: &mut Operator<'_>,
     region: String,
     SellTwice(is_accepted): SellTwice,
+    LoseEdits(skips_pause): LoseEdits,
 ) -> Result<()> {
     ensure!(
         operator.format() >= Format::V36,
@@ -46,9 +51,10 @@ pub async fn give_up_region(
         say!(operator, "{home}/{} ({device}): {absence}", printable(name));
     }
     if is_accepted {
-        let (root, call) =
-            (operator.overview().placement.topology.root, DeviceCall::EndRollCall(lost.number()));
+        let call = if skips_pause { DeviceCall::EndRollCall } else { DeviceCall::ExcuseAbsent };
+        let (root, call) = (operator.overview().placement.topology.root, call(lost.number()));
         operator.until_answered(root, &call, &DeviceAnswer::EndRollCall(Progress::Agreed)).await?;
+        call_the_roll(operator, false).await?;
     }
     for &scope in lost.homes() {
         until_frozen(operator, scope).await?;
@@ -111,10 +117,7 @@ async fn call_the_roll(
             } else if is_accepted || !absent.is_empty() {
                 return Ok(Some(absent));
             } else if !std::mem::replace(&mut has_explained, true) {
-                say!(
-                    operator,
-                    "Every device has called. Their edits are merged once every server runs, and most hosts of each scope have a copy."
-                );
+                say!(operator, "{MERGING}");
             }
         }
         sleep(LOOK_INTERVAL).await;
@@ -123,7 +126,7 @@ async fn call_the_roll(
 
 async fn absent(operator: &mut Operator<'_>, lost: &LostRegion) -> Result<Vec<(Identity, Absence)>> {
     let mut all = Vec::new();
-    for &home in lost.homes().iter().filter(|&&home| !lost.has_heard(home)) {
+    for &home in lost.homes().iter().filter(|&&home| !lost.has_heard(home) && !lost.excuses_absent()) {
         let DeviceAnswer::Undelivered(absent) = operator.ask_home(home, DeviceCall::Undelivered).await?
         else {
             bail!("a server did not list its devices")

@@ -95,7 +95,10 @@ impl Sessions {
     pub fn awaited_cuts(&self, now: Moment) -> impl Iterator<Item = (&str, Position)> {
         let recent =
             self.lost_history.cuts.awaited.iter().filter(move |(_, (.., at))| now - *at < REMEMBERED_TIME);
-        recent.map(|(&lane, (number, name, _))| (name.as_str(), Position { lane, number: *number }))
+        let cuts =
+            recent.map(|(&lane, (number, name, _))| (name.as_str(), Position { lane, number: *number }));
+        // One that was lost with its region tells of no other server's disk.
+        cuts.filter(|&(_, cut)| !self.lost_history.region.has_written(cut))
     }
 }
 
