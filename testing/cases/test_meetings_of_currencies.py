@@ -1,5 +1,7 @@
 """Discounts and currencies beside the last release, against a restore, an erasure and an archive."""
 
+from collections.abc import Callable
+
 from pytest import mark
 
 from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, V35, Cluster, expect, sync, until
@@ -9,28 +11,45 @@ POUNDS = "scope,item,stock,price,currency\nnorth,beer,unlimited,5.00,GBP\n"
 EUROS = "scope,item,stock,price,currency\nsouth,beer,unlimited,6.00,EUR\n"
 
 
-@mark.bug("currency-restored")
-def test_an_old_till_adds_no_pounds_to_euros_after_a_restore_has_lost_their_import() -> None:
+def lose_the_euros(bring_euros: Callable[[Cluster], object]) -> None:
+    """A restore loses the step that brought the second currency, but not a sale in that currency."""
     cluster = Cluster(south=[1, 2, 3])
     cluster.load(POUNDS).must()
     old = till_of(cluster, "supervisor", "old", binary=V35)
     old.sell(1, {"item": "beer"})
     old.sync().close()
     backup = cluster.backup()
-    # Servers forget the old till, so the import is not refused.
+    # Servers forget the old till, so an import is not refused.
     cluster.restart()
-    cluster.load(EUROS).must()
+    bring_euros(cluster)
     if CONTROL:
         backup = cluster.backup()
     south = till_of(cluster, "till", "south", "south")
     euros = south.sell(1, {"item": "beer"})["sale"]
     cluster.restore(backup)
-    cluster.accept_losses("old")
+    cluster.accept_losses("old", "office")
     south.sync()
     old.open()
     until(lambda: old.status("barred") or old.syncs(1))
     old.attempt("refund", sale=euros, timeout_ms=5000)
     expect(old.ask("takings", day="fri")["total"] == 500, "600 cents are taken off 500 pence")
+    expect(cluster.load(EUROS).worked, "the lost import cannot be repeated")
+
+
+@mark.fixed("currency-restored")
+def test_an_old_till_adds_no_pounds_to_euros_after_a_restore_has_lost_their_import() -> None:
+    lose_the_euros(lambda cluster: cluster.load(EUROS).must())
+
+
+@mark.bug("currency-of-a-lost-desk")
+def test_an_old_till_adds_no_pounds_to_euros_after_a_restore_without_the_desk_that_named_them() -> None:
+    def by_a_desk(cluster: Cluster) -> None:
+        office = cluster.device("operator", "office", "south")
+        office.ask("set_item", item="beer", price=600, currency="EUR", unlimited=True)
+        office.ask("set_currency", scope="south", currency="EUR")
+        office.sync().kill()
+
+    lose_the_euros(by_a_desk)
 
 
 def test_an_old_tills_refunds_of_a_split_line_add_up_across_a_restore_and_an_archive() -> None:

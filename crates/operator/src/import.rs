@@ -61,8 +61,11 @@ pub async fn run(
     } else {
         directory.noting(command, &device, creation).await
     };
+    // An import that fails may still have listed some prices.
+    let noted =
+        if *dry_run { Ok(()) } else { old_tills::note_currencies(&catalog, &device, &directory).await };
     device.close().await;
-    outcome?;
+    outcome.and(noted)?;
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
     if *dry_run {
         say!(reporter, "{items} items would be on sale, with {seats} seats. Nothing was created.");

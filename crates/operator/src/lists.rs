@@ -1,4 +1,4 @@
-//! The lists in the cluster's directory by which erasing outlives a restore.
+//! The lists in the cluster's directory by which erasures and currencies outlive a restore.
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -16,6 +16,8 @@ use crate::errand::{self, Rows};
 
 /// It has keys and offsets, and nothing that was erased.
 pub const ERASURES: List<Erasure> = List::named("erasures");
+/// The root's rows for currencies as each import left them: their keys and values.
+pub const CURRENCIES: List<(String, Vec<u8>)> = List::named("currencies");
 
 /// A file that only grows, with one encoded item a line.
 pub struct List<Item> {

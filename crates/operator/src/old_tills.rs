@@ -10,6 +10,7 @@ use seamline_core::rights::{CURRENCIES_PREFIX, is_currency_key};
 use seamline_device::Device;
 
 use crate::config::ClusterDirectory;
+use crate::lists::CURRENCIES;
 use crate::terminal::printable;
 
 const NAMED_TILLS_MAX: usize = 10;
@@ -37,4 +38,19 @@ pub async fn check(catalog: &Catalog, device: &Device, directory: &ClusterDirect
         printable(&tills[..tills.len().min(NAMED_TILLS_MAX)].join(", ")),
     );
     Ok(())
+}
+
+/// Notes the cluster's currencies in its directory, since no device brings an import back after a restore.
+pub async fn note_currencies(
+    catalog: &Catalog,
+    device: &Device,
+    directory: &ClusterDirectory<'_>,
+) -> Result<()> {
+    if catalog.terms().flat_map(|(_, terms)| terms.into_values()).all(|it| it.currency.is_none()) {
+        return Ok(());
+    }
+    let listed = device.fetch(device.root(), &[], &[CURRENCIES_PREFIX]).await?.entries;
+    let listed = listed.iter().filter(|entry| is_currency_key(&entry.key));
+    let rows = listed.filter_map(|entry| Some((entry.key.clone(), entry.row.value()?.to_vec())));
+    CURRENCIES.add(directory, &Vec::from_iter(rows))
 }

@@ -23,7 +23,7 @@ use crate::archive::list::ARCHIVES;
 use crate::backup::flaws;
 use crate::config::{ClusterDirectory, Config, EditionEntry};
 use crate::init::ONE_DISK_WARNING;
-use crate::lists::ERASURES;
+use crate::lists::{CURRENCIES, ERASURES};
 use crate::progress::Bar;
 use crate::sightings::{self, Sighting};
 
@@ -159,6 +159,7 @@ fn repeat_orders(
     backup.later_distrust = distrust;
     backup.records = old.records(backup)?;
     backup.later_erasures = ERASURES.read(old)?;
+    backup.later_currencies = CURRENCIES.read(old)?.into_iter().collect();
     let doubted = last.as_ref().map_or(Ok(Vec::new()), |last| repeat_reinstatements(last, backup))?;
     keep_access(config, last, &backup.label().topology)?;
     if let Some(lost) = lost {
@@ -172,6 +173,7 @@ fn inherit_lists(new: &ClusterDirectory, old: &ClusterDirectory, of_backup: Vec<
     new.inherit_tags(old)?;
     new.note_sightings(of_backup.into_iter())?;
     ERASURES.add(new, &ERASURES.read(old)?)?;
+    CURRENCIES.add(new, &CURRENCIES.read(old)?)?;
     ARCHIVES.add(new, &ARCHIVES.read(old)?)
 }
 
