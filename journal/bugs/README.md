@@ -248,8 +248,10 @@
 - [escrow-2: a till that delivered a sale on a lost grant was said to be tampered with](escrow-2-honest-till-accused.md)
 - [escrow-3: a stolen till could still put frozen units on sale, or make units vanish](escrow-3-lost-grant-that-is-then-made.md)
 - [escrow-4: a seam that decided at a lost cut waits for a force (partly fixed)](escrow-4-seam-waits-for-a-force.md)
+- [Excuses that were wider than their cause](excuses-wider-than-their-cause.md)
 - [F1: the example till charged twice after Back](f1-stale-step.md)
 - [F4: a reload brought back a cleared basket](f4-stale-basket.md)
+- [failed-calls: a call that failed for the disk took effect all the same](failed-calls.md)
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
 - [famine-2: a pending sale repeats a claim whose refusal can never be final](famine-2-stale-claim-insists.md)
 - [A till's pending sales waited for each other in a famine](famine-pending-sales-in-a-circle.md)
@@ -280,6 +282,9 @@
 - [fresh-5: a sale that was taken on trust could fire no alert](fresh-5-sale-on-trust-fires-no-alert.md)
 - [gaps-1: a restore gave out the numbers of lost counted units again](gaps-1-restore-reuses-numbers.md)
 - [gate4-1: a gateway waited for a host that had left long before](gate4-1-waits-for-a-host-of-long-ago.md)
+- [give-up-release: `release-frozen` ran during a lost region's roll call](give-up-release.md)
+- [give-up-resale: a region's flag showed effects before their causes, and a resale counted as a double spend](give-up-resale.md)
+- [give-up-vouch: a true vouch was refused for ten minutes after a lost region's till had called](give-up-vouch.md)
 - [go-back-34: a device of format 34 gave up sales from before the backup](go-back-34-old-app-gives-up-all.md)
 - [guards-1: a site that was cut off refused a sale that its own slice covered](guards-1-last-units-of-a-slice.md)
 - [guards-2: a scene was loosened when it met "none now" with every unit free](guards-2-a-loosened-scene.md)
@@ -415,6 +420,7 @@
 - [model-2: other users could read a server's small files](model-2-small-files-of-a-server.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
+- [The festival app kept names where no erasure reached](names-in-the-festival-apps-storage.md)
 - [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
 - [numbers-1: a lost seat stayed on sale if the seat in its old place had been withdrawn](numbers-1-withdrawn-place.md)
 - [numbers-2: one sale on a lost grant froze a whole item, if that was newer than a restore](numbers-2-whole-item-frozen.md)
@@ -524,6 +530,7 @@
 - [recovery-13: restoring a keeper that was ever forced raised false double spends](recovery-13-false-alarm-in-a-restore.md)
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [`sold_out` of a unit whose refund the seam had not heard of](refunds-that-the-seam-had-not-heard-of.md)
+- [replaced-rivals: replacing a forced root's old voters let a new scope oversell](replaced-rivals.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
 - [The simulator took a kept grant for a leak](rest-kept-grant-taken-for-a-leak.md)
@@ -540,6 +547,7 @@
 - [restore-10: erasing by name missed an unfinished archive](restore-10-erase-missed-unfinished-archive.md)
 - [restore-11: a `sync` could time out after `--go-back`](restore-11-sync-times-out-after-going-back.md)
 - [restore-under-1: a database that was put back under a running device passed for the original](restore-under-1-database-replaced-while-open.md)
+- [restored-day: the warehouse listed a day as archived after a restore had brought it back](restored-day.md)
 - [restoring-1: a forced seam's recall hid that a right was retired](restoring-1-recall-hides-retirement.md)
 - [restoring-2: late sales that two epochs had booked cancelled each other](restoring-2-late-sales-in-two-epochs.md)
 - [restoring-3: a late sale could be booked where no audit looked](restoring-3-late-sale-on-a-hidden-loan.md)
@@ -763,6 +771,7 @@
 - [stress-14: one order blocked the archive of its day](stress-14-unknown-site-blocks-archive.md)
 - [struck-1: a copy waited for ever while other bulk kept arriving](struck-1-copy-amid-other-bulk.md)
 - [Swift's gate admitted to all if its `items` were empty](swift-gate-with-no-items.md)
+- [An app that went back kept erased names in its tables](tables-after-going-back.md)
 - [taken-port: a device did not open if another program had its `nearby` port](taken-port-device-does-not-open.md)
 - [tally-1: an answered `watch` was forgotten after a kill](tally-1-answered-watch-forgotten.md)
 - [tally-2: one slow answer let a till sell stock as unlimited](tally-2-slow-answer-is-no-stock.md)

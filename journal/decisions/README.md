@@ -63,6 +63,7 @@
 - [Erasures that bind later rows](erasures-that-bind.md)
 - [Knowing that one has every receipt](every-receipt.md)
 - [Every server copies every batch](every-server-copies.md)
+- [Exact money at tills of format 35](exact-money-at-old-tills.md)
 - [An exit follows its entry, whatever the clocks say](exits-and-clocks.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A thousand devices fail over at once](failing-over-together.md)

@@ -64,4 +64,5 @@
 - [The wait for rights, and the refusals](the-wait-for-rights.md)
 - [A verdict at full size](verdict-at-full-size.md)
 - [What a rush costs others](what-a-rush-costs.md)
+- [Where the features of format 36 meet restores, erasures and upgrades](where-features-meet.md)
 - [Where the time goes at full size](where-the-time-goes.md)
