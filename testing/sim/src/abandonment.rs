@@ -3,6 +3,7 @@
 //! No unit may be sold twice. Until the operator gives the flag, every view is judged as ever, and no saved edit may be lost. The
 //! roll call must end by itself unless a device is gone or was put back. Only what the region's seams had may be frozen.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::rights::DEBT_PREFIX;
@@ -10,7 +11,7 @@ use seamline_core::{Scope, ServerId, ServerInfo, Units};
 use seamline_server::{Absence, DeviceAnswer, DeviceCall, Epoch, LostRegion, Order, RollStage, Unsound};
 
 use crate::dice::Dice;
-use crate::oracle::{Stock, agreed_scopes};
+use crate::oracle::{Rows, Stock, agreed_scopes};
 use crate::plan::{Plan, STOCK_SCOPES, scope, some_of};
 use crate::steps::{FOR_GOOD, copies, finish_changes, heal, mend_all};
 use crate::stranding::insist;
@@ -85,7 +86,9 @@ pub(crate) fn abandon(world: &mut World) -> Verdict {
         abandon_one(world, region)?;
         world.note_lost_seams(world.plan.steward);
         crate::disaster::audit(world, &[])?;
-        require_little_frozen(world)?;
+        let scopes = agreed_scopes(copies(world)?)?;
+        world.require_trust_earned(&scopes)?;
+        require_little_frozen(world, &scopes)?;
     }
     Ok(())
 }
@@ -272,13 +275,12 @@ fn absent_of(world: &mut World, home: Scope) -> Option<Vec<(usize, Absence)>> {
 }
 
 /// A seam outside the region freezes only what a site inside has given back.
-fn require_little_frozen(world: &mut World) -> Verdict {
-    let scopes = agreed_scopes(copies(world)?)?;
+fn require_little_frozen(world: &mut World, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
     let has_debts = scopes.values().any(|rows| rows.keys().any(|key| key.starts_with(DEBT_PREFIX)));
     world.coverage.add("region: sales of lost stock are a debt", u64::from(has_debts));
     let was_lost = |scope: &Scope| world.lost_cuts.seams.contains(scope);
     for stock in &world.plan.stock {
-        let account = stock.account(&scopes)?;
+        let account = stock.account(scopes)?;
         world.coverage.add("region: frozen units", account.frozen.len());
         let of_lost_sites = account.given_back.iter().filter(|(site, _)| was_lost(site));
         let excused = of_lost_sites.fold(Units::default(), |all, (_, units)| &all | units);

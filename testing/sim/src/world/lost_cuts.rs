@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::protocol::ToDevice;
+use seamline_core::rights::{Grant, Right, TRUSTED_PREFIX};
 use seamline_core::{LaneId, Position, Scope, ServerId};
 use seamline_server::{Finding, Inquiry, Status};
 
-use super::World;
+use super::{Handheld, World};
+use crate::oracle::Rows;
+use crate::violation::{Rule, Verdict};
 
 #[derive(Default)]
 pub(crate) struct LostCuts {
@@ -56,26 +59,41 @@ impl World {
         self.lost_cuts.bereft.contains(&device)
     }
 
-    /// How many of a server's alarms about lost cuts are false. It raises one for each device that it lists, and one for each
-    /// sale that it takes on trust.
+    /// How many of a server's alarms about lost cuts are false. It raises one for each device that it lists, and one each time
+    /// that it takes a sale on trust. [`Self::require_trust_earned`] judges which sales those were.
     pub(super) fn false_lost_cuts(&mut self, id: ServerId, status: &Status) -> u64 {
         if status.counters.lost_cuts == 0 {
             return 0;
         }
-        let mut true_max = 0;
+        let (mut truly_listed, mut may_trust) = (0, false);
         for device in 0..self.handhelds.len() {
             let is_listed = status.bereft.contains(&self.handhelds[device].identity);
             if self.has_seen_lost_cut(device, id) {
                 let writers = &self.handhelds[device].memory.writers;
                 let sales = self.oracle.sales.made.iter().filter(|sale| writers.contains(&sale.dot.writer));
-                let spends = sales.flat_map(|sale| &sale.spends);
-                let of_lost_seams = spends.filter(|it| self.lost_cuts.seams.contains(&it.grant.lender));
-                true_max += u64::from(is_listed) + of_lost_seams.count() as u64;
+                let mut spends = sales.flat_map(|sale| &sale.spends);
+                may_trust |= spends.any(|it| self.lost_cuts.seams.contains(&it.grant.lender));
+                truly_listed += u64::from(is_listed);
             } else if is_listed {
                 return 1;
             }
         }
-        status.counters.lost_cuts.saturating_sub(true_max)
+        if may_trust { 0 } else { status.counters.lost_cuts.saturating_sub(truly_listed) }
+    }
+
+    /// A sale may be taken on trust only if a lost seam lent its units, and its device has seen a lost cut.
+    pub fn require_trust_earned(&mut self, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
+        for (key, row) in scopes.values().flatten() {
+            let is_sold = row.usage.as_ref().is_some_and(|usage| !usage.spent.is_empty());
+            let Some(key) = key.strip_prefix(TRUSTED_PREFIX).filter(|_| is_sold) else { continue };
+            let is_holder = |it: &Handheld| key.starts_with(&Right::prefix_of_device(it.identity.device));
+            let holder = self.handhelds.iter().position(is_holder);
+            let is_earned = Grant::of_right_key(key)
+                .is_some_and(|it| self.lost_cuts.seams.contains(&it.lender))
+                && holder.is_some_and(|device| self.has_seen_lost_cut(device, self.plan.steward));
+            Rule::Alarm.require(is_earned, || format!("a sale on {key} was taken on trust"))?;
+        }
+        Ok(())
     }
 
     /// Tells the oracle where the known decisions end of the seams that were forced for the loss of their regions.
