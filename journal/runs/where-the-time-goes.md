@@ -190,3 +190,94 @@ What stands in the way is now, in order: how slowly pending sales settle under l
 ## Through gateways, with a region down
 
 **The question.** Gateways have met a rush only beside six servers, and a region has been down only among twelve, with little data. At full size, does a rush through a gateway in each of ten regions meet the limits that the tills' rush missed? And when a region dies under the whole load, can its far hosts take its tills in on top of their own work, and do its servers catch up within 15 s? One machine cannot say, since it carries a sixth of the fleet, and these costs grow with each server's load. The smallest cluster that carries the fleet is that of the earlier runs.
+
+`season-web.toml` is `season.toml` with those two changes: the region's minute takes the place of the server's 40 s. In an outage `fault_window_p99_ms` is at least the outage's length, since a site with no host shows nothing at its gates. So the same 1,000 ms are put on a new figure, which leaves those sites out.
+
+### A try that never sold
+
+The first try cost 121 core-hours, and ended in its set-up: none of the ten gateways was ready after 300 s. Without `--days`, a gateway copies every past day of its site before it serves, and a site has some five million sales. A scaled copy on 15 hosts of one machine had passed, since it had a thirtieth of that for each site. **The copy had shrunk the very thing that mattered.**
+
+On one busy machine, with 1.5 million sales, a gateway took 187 s and 2.8 GB of disk to start. With `--days today` it took 2 s. The lab's tills and gates watch today alone, and now its gateways do too. The product's default is as it was.
+
+### The run
+
+One run, seed 6, on the same shape of cluster, for 148 core-hours. The product was that of `5bd5d1d7`, from before the change that ends pending sales of sold-out items sooner. The seed drew the busiest region, which was down from 170 to 230 s.
+**That region was still behind when trade ended, and the run FAILED its check, because 117 pending sales settled during the final reads.** The lab says that the figures do not count: servers were starved, and only 98.3% of actions were issued on time.
+
+| % of the time while traffic ran | the median machine | 90% | the most |
+| --- | ---: | ---: | ---: |
+| servers' machines: computing; in the kernel | 13; 19 | 17; 21 | 19; 23 |
+| idle; **taken by the hypervisor** | 52; **13** | 57; **29** | 60; **41** |
+| devices' machines: computing; in the kernel | 27; 24 | 32; 29 | 35; 30 |
+| idle; **taken by the hypervisor** | 36; **10** | 45; **34** | 51; **48** |
+| a server's store thread, of one core | 46 | 64 | 73 |
+
+| | this run | limit |
+| --- | ---: | ---: |
+| violations | **101, and not at rest** | 0 |
+| leaked units | 0 | 0 |
+| edits a second | **58,970** | 60,000 |
+| tap to gate at the worst site, p99; with denied sales counted | **70 s; 74 s** | 250 ms |
+| the worst 5 s of the fault at a site that had hosts, p99, ms | **1,945** | 1,000 |
+| the same from 5 s on, ms | **1,945** | 300 |
+| the same at any site | 170 s | |
+| a receipt in the dead region, p99 of the worst 5 s, ms | 3,373 | 5,000 |
+| from its return until its last sale was at the gates, s | **80** | 15 |
+| offline sales served, of those that were due, % | 96.6 | 95 |
+| false refusals in trade; in the rush, % | **18.8**; 0 | 1 |
+| the rush: seats sold, % | 100 | 100 |
+| the rush: winners' p99; losers', ms | **3,539; 6,354** | 500; 100 |
+| the rise of bystanders' p99, ms | -386 | 25 |
+| metadata for each group, bytes | 22.4 | 32 |
+
+Tap to gate leaves out only 5 s after a fault, so it has the rest of that region's recovery. The bystanders' limit was met only because the time before the rush was slow too.
+
+| sales, at all sites | leg, ms | floor | p50 | p90 | p99 |
+| --- | --- | ---: | ---: | ---: | ---: |
+| held: 82% | tap to answer | 10 | 24 | 47 | 526 |
+| | answer to receipt | 22 | 49 | 94 | 16,876 |
+| | receipt to gate | 10 | 19 | 48 | 2,021 |
+| | **tap to gate** | **42** | **100** | **215** | **25,755** |
+| claimed at the site: 7% | **tap to gate** | **64** | **192** | **491** | **49,026** |
+| claimed of the tour: 11% | **tap to gate** | **64** | **182** | **424** | **37,958** |
+
+| phase | half had finished | 90% | the last |
+| --- | ---: | ---: | ---: |
+| a site's p50, ms | 104 | 133 | 177 |
+| a site's p99, ms | 929 | 5,845 | 70,157 |
+
+**The 101 violations are late declines, and no loss.** All 109,426 pending sales settled. But 117 did so after the 60 s that the lab waits, and the last 91 s after trade had stopped. All but one were declined as `sold_out`, and 79 were on one till of a site that had been cut off.
+
+| violations | what the record shows |
+| --- | --- |
+| 78 pending sales with no outcome | Exactly 78 settled after their stall's final audit had been asked for. |
+| 22 declines that a final read lacked | The five that the checker printed are of that till. Their audit was asked for just before they were saved. |
+| one pair of digests that differed | A decline at that site was saved between the two requests. |
+
+The lab's 60 s stay as they are: a sale that is pending so long in a quiet fleet is the store's fault.
+
+**Why the last were last.**
+
+| who | cause |
+| --- | --- |
+| the dead region's four sites, at 57 to 70 s | More work. Its servers served again 5 s after they started, with 64,000 confirmed and 51,000 pending sales of the outage to take in beside their usual load. Two store threads were about 70% busy over the whole run, and the third server was starved for 44% of it. New sales went on being left pending for 30 s more. Three quarters of all pending sales settled only after trade had stopped. |
+| the median site, at 929 ms | The lab's machines. Three quarters of its slowest sales waited on the one that lost 48%. In the first 85 s, a sale from the median machine was at the first gate in 330 ms at p99. |
+| the rush's losers | Two gateways of ten. One shared a slow machine, whose tills took 163 ms for what took others 24, and answered in 5.6 s at the median. The other began to ask its server again 6 s into the rush, got few answers, and said 503 until the end. Two of its servers lost 37 and 52% of their time. Why it stopped refusing by itself was not traced. Once the seats had gone, the median gateway refused in 2 ms, and in 150 ms at p99. |
+| the rush's winners | All the seats went to customers of the first half second. Those who got one waited 1.5 s at p99, and the slow gateway's early refusals count with them. |
+
+**The false refusals are of a few best-sellers.** One item has a quarter of them, and six have over half.
+
+| time | share of them | what was refused |
+| --- | ---: | --- |
+| the first 40 s | 20% | mostly the one best-seller, as its last units went |
+| 40 to 170 s, with the rush | 2% | |
+| from the region's death to the end | 78% | mostly best-sellers that had sold out, with `none_now`, in every region |
+
+The last kind starts with the outage and outlasts it. We infer that refunds made in the dead region could not be sold again until it had caught up. One such unit makes every later customer's refusal false.
+
+**Also seen.**
+
+- In the 10 s after the region's return, some 2,000 customers of other regions heard `sold_out` of an item that had a refunded unit with a receipt. We suspect refunds that were still parked at the far hosts. It was not traced, and the checker has no rule on it.
+- The disk of server 1 filled during the final reads. It stopped, and served again a second later. No final read had to be repeated. The largest server had 17 GB of files.
+
+**The answers.** Far hosts gave the dead region's tills their receipts in time. The region does not catch up in 15 s, or in 70, while it also trades: that is now the first thing in the way. A healthy gateway refuses a crowd in a few milliseconds, but the rush's limits were missed.
