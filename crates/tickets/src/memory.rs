@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::Shape;
+use seamline_core::{Scope, Shape};
 use seamline_device::{Device, Entry, Error, View};
 
 use crate::books::{Slot, parse};
@@ -19,10 +19,16 @@ pub(crate) fn with_endings(view: &View<'_>, shape: &Shape, entries: Vec<Entry>) 
 
 /// Remembers the order book's endings among some fetched rows. Returns whether any was news.
 pub(crate) fn note_endings(device: &Device, entries: &[Entry]) -> bool {
-    let of_orders = entries.iter().filter(|entry| entry.key.starts_with(Landmark::Ending.book_prefix()));
-    let endings = Vec::from_iter(of_orders.filter(|entry| is_ending(entry)));
+    let endings = Vec::from_iter(entries.iter().filter(|entry| is_ending_of_order(entry.scope, &entry.key)));
     // Reads go on if the disk fails. No refund is saved then either.
     !endings.is_empty() && device.remember(&endings).unwrap_or(false)
+}
+
+/// Whether a key is that of an ending in the order book. Every row of a cut comes here, and few are worth parsing.
+pub(crate) fn is_ending_of_order(scope: Scope, key: &str) -> bool {
+    key.starts_with(Landmark::Ending.book_prefix())
+        && key.contains(Landmark::Ending.key_part())
+        && matches!(parse(scope, key), Some((_, Slot::Ended { .. })))
 }
 
 /// Drops what is remembered of one day's books, at every site.

@@ -1,5 +1,7 @@
 //! What the rest of a replica tells its [`Memory`](crate::view::Memory).
 
+use seamline_core::Scope;
+
 use super::Replica;
 use crate::storage::{Storage, WriteBatch};
 use crate::{Entry, Error};
@@ -10,6 +12,11 @@ impl<S: Storage> Replica<S> {
         let (memory, mut batch) = (self.view.stacks().memory(), WriteBatch::default());
         entries.iter().try_for_each(|entry| memory.note_fetched(self.io.storage(), entry, &mut batch))?;
         if batch.changes.is_empty() { Ok(false) } else { self.io.save(&batch).map(|()| true) }
+    }
+
+    /// See [`crate::Device::remember_with_cuts`].
+    pub fn remember_with_cuts(&mut self, is_memorable: fn(Scope, &str) -> bool) {
+        self.view.is_memorable = is_memorable;
     }
 
     /// Takes a server's word that the operator of a restore has chosen to undo what came after its backup.

@@ -14,6 +14,13 @@ impl Device {
         self.shared().call(|replica, _| replica.remember(entries))
     }
 
+    /// Says which keys a library will [remember](Self::remember) when a live query delivers them. For the rest of the run,
+    /// those rows are remembered in their cut's own write, so that they need no second sync. Ticketing calls it.
+    #[doc(hidden)]
+    pub fn remember_with_cuts(&self, is_memorable: fn(Scope, &str) -> bool) {
+        self.shared().lock().replica.iter_mut().for_each(|replica| replica.remember_with_cuts(is_memorable));
+    }
+
     /// Servers once sent some rows of the ticket books to a device of format 33 with changed values. This has `as_written` undo
     /// that, once in the database's life. Ticketing calls it.
     pub fn mend_rows_of_format_33(&self, as_written: Mender) -> Result<(), Error> {

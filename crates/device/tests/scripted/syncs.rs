@@ -321,3 +321,21 @@ fn only_a_peek_is_answered_before_its_cut_is_saved_and_the_group_behind_it_saves
     bench.cut_power();
     assert_eq!(bench.shown(), ["ticket/1=void", "ticket/2=valid"]);
 }
+
+#[test]
+fn a_row_that_a_live_query_will_have_remembered_is_remembered_by_the_sync_that_shows_it() {
+    let mut bench = incurious();
+    bench.replica.remember_with_cuts(|_, key| key.contains("/end/"));
+    bench.replica.add_query(vec![Shape::new(home(), "order/day/stall1/")]);
+    let [queried, unqueried] = ["order/day/stall1/sale/end/1/a", "order/day/stall2/sale/end/1/a"];
+    let rows = [register("order/day/stall1/sale/scan/a", ""), register(queried, ""), register(unqueried, "")];
+    bench.cut(&[], vec![(FIRST_SHAPE, rows.into())]);
+    bench.end_sync();
+    bench.idle_ms(1000);
+    assert_eq!(bench.held_sync, None);
+
+    bench.cut_power();
+    let memos = bench.replica.view().memos("$remembered/", usize::MAX).unwrap();
+    let names = Vec::from_iter(memos.into_iter().map(|(name, _)| name));
+    assert_eq!(names, [format!("$remembered/{}:{queried}", home())]);
+}
