@@ -45,8 +45,8 @@ pub trait Storage {
         Ok(())
     }
 
-    /// Lets it keep up to so much of what it reads in memory. That makes a lookup several times as quick, and is for a
-    /// device that has memory to spare: see `journal/decisions/a-rush-through-a-gateway.md`.
+    /// Lets it keep up to so much of what it reads in memory. That makes a lookup several times as quick:
+    /// see `journal/decisions/a-rush-through-a-gateway.md`.
     fn cache_reads(&mut self, _bytes_max: usize) {}
 
     /// How much more its disk can take and still leave it room to work, if that is known.
