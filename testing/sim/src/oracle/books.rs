@@ -260,7 +260,7 @@ pub(super) fn require_whole(
     // A counted sale whose unit is out already has another in its place.
     let mut out = BTreeMap::from_iter(loans.iter().map(|(grant, loan)| (grant.clone(), loan.places_out())));
     if let Some(is_kept) = is_kept {
-        let debts = true_debts(scopes, sales)?;
+        let debts = true_debts(scopes, sales, is_kept)?;
         for sale in sales.made.iter().filter(|sale| is_kept(sale.dot)) {
             for Spend { grant, units, .. } in &sale.spends {
                 let is_out = loans.get(grant).map(|loan| &loan.out & units).unwrap_or_default();
@@ -296,7 +296,11 @@ pub(super) fn require_whole(
 }
 
 /// The sold units that are on no loan, by grant. With no edit lost, only stock that a lost region's seam had added can be owed.
-fn true_debts(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict<BTreeMap<Grant, Units>> {
+fn true_debts(
+    scopes: &BTreeMap<Scope, Rows>,
+    sales: &Sales,
+    is_kept: &dyn Fn(Dot) -> bool,
+) -> Verdict<BTreeMap<Grant, Units>> {
     let mut debts = BTreeMap::<Grant, Units>::new();
     for (key, row) in scopes.values().flat_map(|rows| with_prefix(rows, DEBT_PREFIX)) {
         let (grant, unplaced, _): (Grant, Units, Units) = decode(key, Some(row))?;
@@ -308,13 +312,16 @@ fn true_debts(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict<BTreeMap
     }
     for stock in &sales.stock {
         let of_item = debts.iter().filter(|(grant, _)| grant.item == stock.item);
-        let owed: Vec<_> = of_item.flat_map(|(_, units)| units.iter()).collect();
+        let owed: Vec<_> = of_item.clone().flat_map(|(_, units)| units.iter()).collect();
         if owed.is_empty() {
             continue;
         }
         let (name, account) = (&stock.item, stock.account(scopes)?);
+        // A debt lists refunded sales too, until a unit comes free.
+        let refunded = || sales.made.iter().filter(|sale| sale.is_refunded(is_kept));
+        let standing: u64 = of_item.map(|(grant, units)| (units - &sold_on(grant, refunded())).len()).sum();
         let was_added = !stock.is_seated && owed.iter().all(|&unit| unit >= stock.created);
-        Rule::NoLeak.require(was_added && account.stock as i64 + owed.len() as i64 <= stock.most, || {
+        Rule::NoLeak.require(was_added && (account.stock + standing) as i64 <= stock.most, || {
             format!("{owed:?} of {name} are a debt, and are not of stock whose adding was lost")
         })?;
         Rule::NoOversell.require(account.free.values().all(Units::is_empty), || {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::protocol::ToDevice;
-use seamline_core::rights::{Grant, Right, TRUSTED_PREFIX};
+use seamline_core::rights::{RIGHT_PREFIX, Right, TRUSTED_PREFIX};
 use seamline_core::{LaneId, Position, Scope, ServerId};
 use seamline_server::{Finding, Inquiry, Status};
 
@@ -19,6 +19,8 @@ pub(crate) struct LostCuts {
     pub seams: BTreeSet<Scope>,
     /// The last cut of each lane that has reached each device.
     sent: BTreeMap<usize, BTreeMap<LaneId, u64>>,
+    /// The server whose cut first brought each right to its device.
+    bringers: BTreeMap<String, ServerId>,
     /// The devices that were found to have such a cut. That stays true if its region comes back with it.
     bereft: BTreeSet<usize>,
 }
@@ -29,13 +31,23 @@ impl LostCuts {
     }
 
     pub(super) fn on_message(&mut self, device: usize, message: &ToDevice) {
-        let Position { lane, number } = match message {
-            ToDevice::Cut(cut) => cut.bookmark.position,
-            ToDevice::Stage(stage) => stage.progress.latest,
+        let (Position { lane, number }, rows) = match message {
+            ToDevice::Cut(cut) => {
+                (cut.bookmark.position, Vec::from_iter(cut.shapes.iter().flat_map(|(_, rows)| rows)))
+            }
+            ToDevice::Stage(stage) => (stage.progress.latest, Vec::from_iter(&stage.rows)),
             _ => return,
         };
         let last = self.sent.entry(device).or_default().entry(lane).or_default();
         *last = number.max(*last);
+        for keyed in rows.into_iter().filter(|keyed| keyed.0.starts_with(RIGHT_PREFIX)) {
+            self.bringers.entry(keyed.0.clone()).or_insert(lane.server);
+        }
+    }
+
+    /// Its lender need not be lost. A leader may be the only voter that was in the region.
+    fn may_have_lost(&self, right_key: &str) -> bool {
+        self.bringers.get(right_key).is_some_and(|server| self.servers.contains(server))
     }
 }
 
@@ -72,7 +84,7 @@ impl World {
                 let writers = &self.handhelds[device].memory.writers;
                 let sales = self.oracle.sales.made.iter().filter(|sale| writers.contains(&sale.dot.writer));
                 let mut spends = sales.flat_map(|sale| &sale.spends);
-                may_trust |= spends.any(|it| self.lost_cuts.seams.contains(&it.grant.lender));
+                may_trust |= spends.any(|it| self.lost_cuts.may_have_lost(&it.grant.right_key()));
                 truly_listed += u64::from(is_listed);
             } else if is_listed {
                 return 1;
@@ -81,15 +93,14 @@ impl World {
         if may_trust { 0 } else { status.counters.lost_cuts.saturating_sub(truly_listed) }
     }
 
-    /// A sale may be taken on trust only if a lost seam lent its units, and its device has seen a lost cut.
+    /// A sale may be taken on trust only if a lost server brought its right, and its device has seen a lost cut.
     pub fn require_trust_earned(&mut self, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
         for (key, row) in scopes.values().flatten() {
             let is_sold = row.usage.as_ref().is_some_and(|usage| !usage.spent.is_empty());
             let Some(key) = key.strip_prefix(TRUSTED_PREFIX).filter(|_| is_sold) else { continue };
             let is_holder = |it: &Handheld| key.starts_with(&Right::prefix_of_device(it.identity.device));
             let holder = self.handhelds.iter().position(is_holder);
-            let is_earned = Grant::of_right_key(key)
-                .is_some_and(|it| self.lost_cuts.seams.contains(&it.lender))
+            let is_earned = self.lost_cuts.may_have_lost(key)
                 && holder.is_some_and(|device| self.has_seen_lost_cut(device, self.plan.steward));
             Rule::Alarm.require(is_earned, || format!("a sale on {key} was taken on trust"))?;
         }
