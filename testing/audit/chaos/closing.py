@@ -109,6 +109,10 @@ class Closing:
         self.note("at rest", shortages=shortages(), reports=reports)
 
     def stock_up(self, till: Staff) -> None:
+        """A long run may have sold most of what was plentiful."""
+        if must(self.office, "stock", **PLENTY)["items"][0]["free"] < 500:
+            supply = {"item": PLENTY["item"], "count": 500}
+            must(self.office, "add_stock", scope=PLENTY["scope"], items=[supply], key="top-up", timeout_ms=PATIENCE_MS)
         must(till, "prepare", items=[PLENTY | {"per_hour": 20}], hours=1)
         comes_true(lambda: must(till, "holdings")["rights"])
         self.note("stocked up", rights=must(till, "holdings")["rights"])
