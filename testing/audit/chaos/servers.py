@@ -238,9 +238,11 @@ class DrawnCluster(Cluster):
 
     def force(self, victim: Server) -> None:
         with self.standstill(victim, "after a force") as voted_in:
-            for scope in self.hosts:  # The root is the first.
-                if scope in voted_in and scope not in self.leaders():
-                    self.force_seam(scope)
+            for pause_s in (0, 4):  # A leader that has lost its majority takes a moment to say so.
+                time.sleep(pause_s)
+                for scope in self.hosts:  # The root is the first.
+                    if scope in voted_in and scope not in self.leaders():
+                        self.force_seam(scope)
 
     def force_seam(self, scope: str) -> None:
         """The order is refused if the seam has found a leader by itself. The root of three members first needs a vouch, which is true."""
