@@ -4,8 +4,10 @@
 
 **Cause.** The command knew nothing of the roll call.
 
-**Fix.** It refuses until the roll call is over, and names the command that lists the tills. Its warning and its last advice go by what has happened.
+**Fix.** Servers refuse every release until the roll call is over, and name the command that lists the tills. They do so after the release's census, so that an operator's flag of a moment ago counts. A repeat of a request that was decided still gets its answer. The command's warning and its last advice go by what has happened.
 
-**What is left.** Servers do not refuse an app's own `release` request during a roll call.
+**A first fix** put the refusal in the command. An app's own `release` request then still freed the sold seat.
 
-**Test.** The case `give-up-release`.
+**After a restore** there was no such gap. During a recovery servers pass on no request to change stock, so an app's request times out.
+
+**Tests.** The cases `give-up-release`, and `test_an_apps_release_waits_for_a_recovery`.

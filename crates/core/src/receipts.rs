@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Scope, ServerId};
+use crate::{Format, Scope, ServerId};
 
 /// Whose receipts are wanted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub enum Shortfall {
         Start them, or `seamline cluster shut-out` those whose disks are gone", list(.0)
     )]
     Removed(Vec<ServerId>),
+    /// These hosts of the edits' home are in touch. Since format 36.
+    #[error("servers {} are in touch, but have yet to merge edits that were parked while a region was down", list(.0))]
+    Parked(Vec<ServerId>),
 }
 
 /// Which servers' logs somebody has all of.
@@ -77,10 +80,27 @@ pub fn list(names: &[impl ToString]) -> String {
 }
 
 impl Shortfall {
-    /// What an operator can do about any of them.
-    pub const REMEDY: &str = "Try again once they are in touch. If one is gone for good, start it with an empty disk, or \
-        `seamline cluster replace` it and then `shut-out` it. If a whole region is, use `seamline cluster give-up-region`. \
-        While that command still waits for devices, the servers named here have their edits: KEEP those disks, and repeat it";
+    /// What an operator can do about it.
+    pub fn remedy(&self) -> &'static str {
+        match self {
+            Self::Silent(_) | Self::Unrepaired(..) | Self::Removed(_) => {
+                "Try again once they are in touch. If one is gone for good, start it with an empty disk, or \
+                `seamline cluster replace` it and then `shut-out` it. If a whole region is, use `seamline cluster give-up-region`"
+            }
+            Self::Parked(_) => {
+                "KEEP those disks, and try again. If that region was given up, the edits wait for its devices, which \
+                `seamline cluster give-up-region` lists"
+            }
+        }
+    }
+
+    /// The nearest that a program of some format can read.
+    pub fn readable_at(self, format: Format) -> Self {
+        match self {
+            Self::Parked(hosts) if format < Format::V36 => Self::Silent(hosts),
+            other => other,
+        }
+    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_device::{Device, ItemReport, Scope, Shape, StockChange};
 use seamline_server::{LostRegion, RollStage};
@@ -16,7 +16,6 @@ use self::stocktake::Stocktake;
 use crate::Reporter;
 use crate::config::ClusterDirectory;
 use crate::import::open_operator;
-use crate::terminal::printable;
 use crate::{errand, progress};
 
 const WARNING: &str = "and those sales lost. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
@@ -62,7 +61,9 @@ async fn release(
     let Options { prefix, except, accept_selling_twice, .. } = options;
     let (mut total, mut left, mut reports) = (0, 0, Vec::new());
     let is_restored = device.topology()?.incarnation.is_restored();
-    let has_lost_region = hear_all_tills(device).await?.number() > 0;
+    errand::hear_all_receipts(device).await?.context("nothing was released")?;
+    let lost = lost_region(device).await.context("nothing was released")?;
+    let has_lost_region = lost.number() > 0;
     for scope in scopes {
         let (reading, done) = (device.stock_report(scope, true), reports.len() as u64);
         reports.push((
@@ -80,8 +81,9 @@ async fn release(
     for (_, items) in &mut reports {
         items.retain(|it| it.frozen > 0 && it.item.starts_with(prefix) && !except.contains(&it.item));
     }
-    if *accept_selling_twice {
+    if *accept_selling_twice || lost.stage() != RollStage::Over {
         // The servers judge each request. A rehearsal keeps one item's refusal from coming after another's release.
+        // During a roll call their refusal also takes the place of a count, which would invite the flag.
         for (scope, items) in &reports {
             release_items(device, *scope, items, true, reporter).await.context("nothing was released")?;
         }
@@ -125,21 +127,6 @@ async fn release(
         );
     }
     Ok(())
-}
-
-/// Fails unless the cut has every receipt, and no lost region's devices are waited for.
-async fn hear_all_tills(device: &Device) -> Result<LostRegion> {
-    // This goes first, so that the cut has an operator's flag of a moment ago. A roll call is the better reason for its failure.
-    let heard = errand::hear_all_receipts(device).await;
-    let lost = lost_region(device).await.context("nothing was released")?;
-    ensure!(
-        lost.stage() == RollStage::Over,
-        "nothing was released, since the devices of region {region} are still waited for, and may have sold frozen units. \
-        `seamline cluster give-up-region {region}` lists them",
-        region = printable(lost.region())
-    );
-    heard?.context("nothing was released")?;
-    Ok(lost)
 }
 
 fn when_sales_were_lost(is_restored: bool, has_lost_region: bool) -> &'static str {

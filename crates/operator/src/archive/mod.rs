@@ -114,7 +114,7 @@ async fn write(
 ) -> Result<bool> {
     errand::hear_all_receipts(device)
         .await?
-        .context("too few servers answer to read all of that day, so no file was written")?;
+        .context("not all of that day can be read, so no file was written")?;
     let (site, others) = (device.home(), standings(device, &day).await?);
     if let Some(Standing { path, key, .. }) = others.iter().find(|other| other.stage < Stage::Withdrawn) {
         bail!(

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::deputies::{self, Denial};
 use crate::shell::{Inbox, Input};
-use crate::{Finding, OperatorAnswer, OperatorCall};
+use crate::{DeviceAnswer, DeviceRefusal, Finding, OperatorAnswer, OperatorCall};
 
 /// The largest call names a position in every lane that there has ever been.
 const CALL_BYTES_MAX: usize = 4 << 20;
@@ -54,9 +54,14 @@ pub(super) async fn serve(
         }
         let (reply, answer) = oneshot::channel();
         inbox.post_from_caller(Input::Operator(session, call, reply), 0).await;
-        let Ok(answer) = answer.await else { break };
+        let Ok(mut answer) = answer.await else { break };
         if !is_trusted() {
             break;
+        }
+        if let OperatorAnswer::Inquiry(Finding::Receipts(Some(Err(shortfall))))
+        | OperatorAnswer::Devices(DeviceAnswer::Refused(DeviceRefusal::Unheard(shortfall))) = &mut answer
+        {
+            *shortfall = shortfall.clone().readable_at(callers_latest);
         }
         let answer = if prefers_json { in_json_if_report(answer, callers_latest) } else { answer };
         idle_max = IDLE_MAX + time_on_a_thin_link(answers.queue(&answer));

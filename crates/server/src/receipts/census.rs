@@ -163,7 +163,7 @@ impl Census {
             match turnout.shortfall(|server| may_have_parked || may_have_given(server, whose, current)) {
                 Some(shortfall) => shortfall,
                 None => match parked_home(whose, current)? {
-                    Some(home) => Shortfall::Silent(silent_keepers(home, &turnout, current)),
+                    Some(home) => why_parked(home, &turnout, current),
                     None => return Ok(Some(Ok(()))),
                 },
             };
@@ -181,10 +181,15 @@ fn parked_home(whose: Whose, current: &Current) -> Result<Option<Scope>> {
     Ok(current.parked_homes()?.into_iter().find(is_wanted))
 }
 
-/// Who is to blame that a home's groups stay parked: its far host if that is silent, and otherwise its hosts.
-fn silent_keepers(home: Scope, turnout: &Turnout, current: &Current) -> Vec<ServerId> {
-    let far_host = current.far_host(home).filter(|far_host| turnout.silent.contains(far_host));
-    far_host.map_or_else(|| current.topology.hosts(home), |far_host| vec![far_host])
+/// Why a home's groups stay parked: its far host is silent, or all its hosts are, or those have yet to merge them.
+fn why_parked(home: Scope, turnout: &Turnout, current: &Current) -> Shortfall {
+    let is_silent = |server: &ServerId| turnout.silent.contains(server);
+    let (silent, in_touch): (Vec<_>, Vec<_>) = current.topology.hosts(home).into_iter().partition(is_silent);
+    match current.far_host(home).filter(is_silent) {
+        Some(far_host) => Shortfall::Silent(vec![far_host]),
+        None if in_touch.is_empty() => Shortfall::Silent(silent),
+        None => Shortfall::Parked(in_touch),
+    }
 }
 
 /// If a home has ever had other hosts, they may have been any.

@@ -4,13 +4,16 @@
 //! Once its cut has every receipt, this server has a host of each scope [search](SaleSearch) a cut that includes that one.
 //! The searches are not of one cut, so a sale can slip between two of them. But it only moves towards the keeper. So the
 //! search is repeated, each time beyond the cuts of the last, until a sale that has always slipped must have arrived.
+//!
+//! No server has a sale that only a lost region had, so every release is refused until that region's roll call is over. A recovery
+//! needs no such rule, since its sessions pass on no request to change stock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_cluster::{Current, SessionId};
+use seamline_cluster::{Current, LostRegion, RollStage, SessionId};
 use seamline_core::protocol::RequestId;
-use seamline_core::receipts::{Shortfall, Whose};
+use seamline_core::receipts::Whose;
 use seamline_core::rights::StockRequest;
 use seamline_core::{Identity, Moment, Position, Scope, ServerId};
 use seamline_log::LogLink;
@@ -174,7 +177,7 @@ impl Releases {
         self.cleared_at.retain(|_, at| now - *at < CLEARANCE_LIFE);
         for (key, mut release) in std::mem::take(&mut self.held_back) {
             let verdict = census.verdict(release.ticket, Whose::Anyone, log, current)?;
-            let refusal = match release.next_step(&verdict, log, current) {
+            let refusal = match release.next_step(&verdict, &LostRegion::load(current)?, log, current) {
                 Step::Refuse(reason) => Some(reason),
                 Step::LetThrough => None,
                 step => {
@@ -228,7 +231,7 @@ impl Releases {
 }
 
 impl Release {
-    fn next_step(&mut self, verdict: &Hearing, log: &LogLink, current: &Current) -> Step {
+    fn next_step(&mut self, verdict: &Hearing, lost: &LostRegion, log: &LogLink, current: &Current) -> Step {
         let Current { now, me, topology, .. } = *current;
         let pass = &self.pass;
         if pass.sighting == Some(Sighting::Decided) {
@@ -253,7 +256,13 @@ impl Release {
         match (&pass.sighting, verdict) {
             (Some(sighting @ Sighting::Quarantined { .. }), _) => Step::Refuse(sighting.to_string()),
             (_, None) => Step::Wait,
-            (_, Some(Err(shortfall))) => Step::Refuse(format!("{shortfall}. {}", Shortfall::REMEDY)),
+            // This follows the census, so that the cut has an operator's flag of a moment ago.
+            _ if lost.stage() != RollStage::Over => Step::Refuse(format!(
+                "the devices of region {region} are still waited for, and may have sold frozen units. \
+                `seamline cluster give-up-region {region}` lists them",
+                region = lost.region()
+            )),
+            (_, Some(Err(shortfall))) => Step::Refuse(format!("{shortfall}. {}", shortfall.remedy())),
             (Some(sighting), _) if now - self.began_at >= PASS_PATIENCE => Step::Refuse(sighting.to_string()),
             (Some(_), _) => Step::SearchAgain,
             (None, _) => {

@@ -56,7 +56,9 @@ impl Sessions {
         outcome: Result<(), Shortfall>,
         now: Moment,
     ) {
-        let answer = outcome.map(|()| Page::default()).map_err(ReadError::Unheard);
+        let format = self.sessions[&id].link.agreed;
+        let answer =
+            outcome.map(|()| Page::default()).map_err(|it| ReadError::Unheard(it.readable_at(format)));
         self.cuts.tell_after_cut(id, ToDevice::Read(request, answer), now);
     }
 }
