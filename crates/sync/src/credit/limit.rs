@@ -19,6 +19,9 @@ const PRICE_MIN: Duration = Duration::from_micros(500);
 /// While many lines wait, it is this much for each: about six sales a second, or two top-ups. Their tills go on selling, and
 /// with less than that the queue would grow for as long as the pressure lasted.
 const PRICE_PER_LINE_MIN: Duration = Duration::from_micros(5);
+/// The claims of pending sales add as much each, since a few tills may have thousands, and each has a customer. They add no
+/// more than this, which is a tenth of the store's time, or a thousand claims a second.
+const PENDING_PRICE_MAX: Duration = Duration::from_millis(2);
 /// The highest. After a stall, all that is under way may be merged at once.
 const PRICE_MAX: Duration = Duration::from_millis(48);
 /// How far one tick raises it with no pressure, and lowers it with twice too much. A neighbour's answer takes three.
@@ -50,8 +53,10 @@ impl Limit {
         self.price
     }
 
-    pub fn tick(&mut self, pressure: Pressure, waiting_lines: usize) {
-        let floor = (PRICE_PER_LINE_MIN * waiting_lines as u32).clamp(PRICE_MIN, LIVE_PRICE_MIN);
+    pub fn tick(&mut self, pressure: Pressure, waiting_lines: usize, pending_claims: usize) {
+        let for_pending = (PRICE_PER_LINE_MIN * pending_claims as u32).min(PENDING_PRICE_MAX);
+        let floor =
+            (PRICE_PER_LINE_MIN * waiting_lines as u32 + for_pending).clamp(PRICE_MIN, LIVE_PRICE_MIN);
         let ceiling = match (self.has_held_back, self.has_repaid) {
             (true, true) => PRICE_MAX,
             // Nothing has moved, so nothing has been learned.

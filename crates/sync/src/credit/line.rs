@@ -134,6 +134,14 @@ impl Line {
         self.messages.iter().map(groups).sum()
     }
 
+    pub fn claims(&self) -> usize {
+        let claims = |waiting: &Waiting| match &waiting.message {
+            ToServer::Claims(claims) => claims.len(),
+            _ => 0,
+        };
+        self.messages.iter().map(claims).sum()
+    }
+
     pub fn push(&mut self, mut message: ToServer, now: Moment) -> Result<(), Flooded> {
         let is_restocking = Traffic::of(&message) == Traffic::Restocking;
         if is_restocking && !retain_asked(&mut message, |id| self.asked.insert(id)) {

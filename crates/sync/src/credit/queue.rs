@@ -105,6 +105,12 @@ impl Queue {
         self.lines.values().filter(|line| line.backlog > 0).count()
     }
 
+    /// How many claims of pending sales wait for a turn.
+    pub fn pending_claims(&self) -> usize {
+        let restocking = self.places.keys().filter(|id| id.traffic == Traffic::Restocking);
+        restocking.map(|id| self.lines[id].claims()).sum()
+    }
+
     pub fn has_uploads(&self) -> bool {
         self.upload_lines > 0
     }

@@ -191,6 +191,22 @@ fn under_endless_pressure_pending_sales_go_in_although_other_tills_ask_for_a_top
 }
 
 #[test]
+fn under_endless_pressure_a_few_tills_many_pending_sales_go_in_before_they_expire_and_not_all_at_once() {
+    let mut credit = Credit::new(&Tuning::default());
+    for number in 0..50 {
+        assert!((0..20).all(|basket| !is_live(&mut credit, number, pending(basket..basket + 1))));
+    }
+    let (step, mut by_round) = (Duration::from_millis(20), Vec::new());
+    for now in (0..Claim::TIME_MAX.div_duration_f64(step) as u32).map(|steps| START + step * steps) {
+        by_round.push(claims_in(take_all(&mut credit, now)).concat().len());
+        credit.end_turn(now);
+        credit.tick(Pressure::default(), Pressure::of(2 * step, step), now);
+    }
+    assert_eq!(by_round.iter().sum::<usize>(), 50 * 20 * 3);
+    assert!(by_round.iter().all(|&claims| claims <= 25), "{by_round:?}");
+}
+
+#[test]
 fn sales_that_were_sent_one_at_a_time_share_turns_unless_there_is_a_gap() {
     let mut credit = Credit::new(&Tuning::default());
     assert!(is_live(&mut credit, 1, ToServer::Backlog(100)));
