@@ -86,3 +86,10 @@ The 1.2% was the busy machine's. `smoke.toml` on own disks, with seeds 1 to 3, t
 On a machine with three times more work than cores, the same release gave 1.7 and 11.6%.
 
 A stream of refunds still gives no moment at which `sold_out` is true. What is left to try is to wake more tills in the waitlist's first rounds, so that each refund lies for less long.
+
+## What the false refusals of ordinary trade are
+
+A world of 400 devices and 2,400 actions a second, with no fault and with 17% refunds so that one item has a full-size stream of them, gave 2.1, 3.6 and 4.9% in three runs. **No refusal was idle.**
+Of the requests that were not served although there were units, 75 to 89% had a line of the one best-seller, which is counted stock. Customers who found the item off the shelf were 48 to 65%, and `none_now` was 14 to 37%. Nearly all came in the 10 s after it ran out, or in the run's last 5 s.
+
+So this is the same cause as before: each refund is sold again, but the next has come by then. Only `sold_out` makes a till drop the item, and it is not true at any moment. Nothing was changed.

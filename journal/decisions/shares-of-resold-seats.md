@@ -32,3 +32,18 @@ Six servers in two regions, and 240 devices on own disks. The last release and t
 The last two worlds were starved for 10 to 22% of the time. These runs came before the two mistakes above were mended. The 300 ms world has since run twice, on a machine with several times more work than cores. Every seat sold, the shares were 0.78 and 0.72, and `idle_refusals` was 11% and 0. In the first, winners waited up to 4 s. It has not run on a quiet machine.
 
 **Cost.** A seat that a far customer wins is unsold for a round trip longer. At a hundred refunds a second, some seat is then always unsold, and most refusals count as false although no seat is idle. That measure [has a cliff](sold-out-by-a-lease.md#options), which near winners only just kept clear of.
+
+## Smaller shares, tried and not kept
+
+At full size, 53% of a rush's refusals were false, and we suspected the shares. So one build could allot four ninths of the seats to nobody, or allot none. The commit "Try smaller shares of resold seats" has it.
+Six servers, 240 devices, a backbone of 80 ms, and about ten resales a second. Three runs each, beside other worlds on 32 cores, with servers starved for 7 to 13% of the time.
+
+| | as it is | four ninths open | no shares |
+| --- | ---: | ---: | ---: |
+| the worst region's share | 0.98; 0.94; 0.97 | 0.47; 0.44; 0.43 | 0.03; 0.08; 0.13 |
+| false refusals, % | 0 | 0 | 0 |
+| winners' p99, ms | 174; 168; 168 | 188; 188; 180 | 290; 541; 216 |
+| losers' p99, ms | 51; 45; 45 | 81; 75; 60 | 67; 68; 52 |
+
+This world is on the safe side of the cliff, so it cannot say what smaller shares would save beyond it. It does show that they leave far sites under half, and make losers slower. **The shares stay, and the 53% is not mended.**
+By the cliff's formula, 20 refunds a second that each lie for 150 ms give 1% false refusals, for 190 ms 11%, and for 230 ms 37%. So half of the far round trip would miss the limit too. That is reckoned, and not measured.
