@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use seamline_core::{Moment, ServerId, Units};
 
-const ANY: ServerId = ServerId(u16::MAX);
 /// How long a router has to claim its units: a round trip between continents, and the wait for a customer.
 const CLAIM_TIME: Duration = Duration::from_millis(500);
 /// How long nothing is allotted after a router has not.
@@ -57,7 +56,6 @@ impl Shares {
     }
 
     pub fn note_grant(&mut self, router: ServerId, count: u64) {
-        let router = if self.routers.get(&router).is_some_and(|it| !it.units.is_empty()) { router } else { ANY };
         if let Some(Share { units, .. }) = self.routers.get_mut(&router) {
             units.drain(..count.min(units.len() as u64) as usize);
         }
@@ -69,17 +67,9 @@ impl Shares {
             self.open_until = now + OPEN_TIME;
         }
         self.routers.retain(|_, share| share.has_crowd(now));
-        static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SHARES").unwrap_or_default());
-        let crowds = self.routers.keys().filter(|it| **it != ANY).count();
-        if *MODE == "half" && crowds >= 2 {
-            let sum: i64 = self.routers.iter().filter(|(it, _)| **it != ANY).map(|(_, share)| share.weight).sum();
-            let any = self.routers.entry(ANY).or_default();
-            any.reported_at = now;
-            any.weight = sum * 8 / 10;
-        }
         let weights: i64 = self.routers.values().map(|share| share.weight).sum();
         let scarce_max = (weights * SCARCE_REPORTS / (REPORTS * REPORTS)).unsigned_abs().clamp(1, UNITS_MAX);
-        let is_open = *MODE == "off" || crowds < 2 || now < self.open_until || self.routers.len() < 2 || free > scarce_max;
+        let is_open = now < self.open_until || self.routers.len() < 2 || free > scarce_max;
         let (wanted, allotted) = (if is_open { 0 } else { free }, self.allotted());
         for _ in wanted..allotted {
             self.routers.values_mut().max_by_key(|share| share.units.len())?.units.pop_front();
@@ -96,7 +86,7 @@ impl Shares {
     /// How many of the free units are other routers'. None unless this one takes part, and some are allotted.
     pub fn hidden_from(&self, router: ServerId) -> Option<u64> {
         let (own, all) = (self.routers.get(&router)?.units.len() as u64, self.allotted());
-        (all > 0).then_some(all - own - self.routers.get(&ANY).map_or(0, |it| it.units.len() as u64))
+        (all > 0).then_some(all - own)
     }
 
     fn allotted(&self) -> u64 {
