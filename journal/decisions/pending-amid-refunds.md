@@ -44,7 +44,7 @@ The floor was not measured without the rule. With only 900 actions a second the 
 
 ## Wrong guesses
 
-- **That the leader's queue, or one device's turns, were the limit.** Neither was.
+- **That the leader's queue, or one device's turns, were the limit.** The sales that stayed pending were those of sold-out items.
 - **That the floor gained too little to keep.** One pair of runs on a busy machine gave 11.3 against 10.2 s for 90%. A scene with a starved host gave 4 s against 3, and passed without the change, so it was dropped. Its tills sent all their claims in one message, and one turn takes ten of those whatever the credit. The test is now in `credit/tests.rs`.
 
 ## What is left

@@ -89,7 +89,7 @@ A stream of refunds still gives no moment at which `sold_out` is true. What is l
 
 ## What the false refusals of ordinary trade are
 
-A world of 400 devices and 2,400 actions a second, with no fault and with 17% refunds so that one item has a full-size stream of them, gave 2.1, 3.6 and 4.9% in three runs. **No refusal was idle.**
-Of the requests that were not served although there were units, 75 to 89% had a line of the one best-seller, which is counted stock. Customers who found the item off the shelf were 48 to 65%, and `none_now` was 14 to 37%. Nearly all came in the 10 s after it ran out, or in the run's last 5 s.
+A world of 400 devices and 2,400 actions a second, with no fault and with 17% refunds to make up for its size, gave 2.1, 3.6 and 4.9% in three runs. **No refusal was idle.**
+Of the requests that were not served although there were units, 75 to 89% had a line of the one best-seller, which is counted stock. Customers who found the item off the shelf were 48 to 65%, and `none_now` was 14 to 37%. Over four in five came in the 10 s after it ran out, or in the run's last 5 s.
 
 So this is the same cause as before: each refund is sold again, but the next has come by then. Only `sold_out` makes a till drop the item, and it is not true at any moment. Nothing was changed.
