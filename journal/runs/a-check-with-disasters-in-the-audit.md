@@ -10,9 +10,11 @@ The check is model-made, by a model that wrote none of the product. `chaos` gain
 | `chaos` | just before 70156bfe | 11 | 10 | 1 | 0 |
 | `chaos` | just before 97e4aedf | 9 | 6 | 1 | 2 |
 | `chaos`, seeds 5, 9 and 30 after their fix | 97e4aedf | 3 | 3 | 0 | 0 |
+| `chaos`, one seed of each disaster and one of none | 3ff807e3 | 6 | 6 | 0 | 0 |
 | the older one, with restores | a24aabcb | 9 | 3 | 2 | 4 |
+| the older one | 3ff807e3 | 4 | 4 | 0 | 0 |
 
-No other seed was run again. No run showed a unit sold twice, a wrong sum or a wrong SQL answer, or lost an edit, beyond what a flag gave up.
+No other seed was run again. No run showed a unit sold twice, a wrong sum or a wrong SQL answer, or lost an edit, beyond what a flag gave up. In 5110 a till's sales ended in quarantine, since the check never accepted them.
 
 ## What the product did
 
