@@ -7,8 +7,9 @@
 //! | --- | --- |
 //! | has no leader, or one that is stuck | its voters name the items again and again. Word that is not repeated lapses. |
 //! | is cut off or dead | most of its hosts are silent. It may then have a refund of any item. |
+//! | is back, and has yet to merge what its far host parked | the root has a [notice](seamline_cluster::Notice) of that. Any item, again. |
 //!
-//! Either takes a moment to show, so the refusal of a pending sale, which is final, waits for that long.
+//! The first two take a moment to show, so the refusal of a pending sale, which is final, waits for that long.
 //!
 //! Any till may refund any sale, so silence counts against a site's own items too. But their pending sales are declined as "none
 //! now", and at once. Otherwise every site would wait for one that is away.
@@ -20,6 +21,7 @@ use seamline_cluster::Current;
 use seamline_core::{Moment, Scope, ServerId};
 use seamline_log::Health;
 use seamline_store::Frontier;
+use seamline_store::disk::Result;
 
 use super::outbox::Outbox;
 use super::refunds::ItemId;
@@ -38,18 +40,26 @@ pub(super) struct StrandedRefunds {
     /// By the voter and its seam: the last word, and when it came.
     heard: BTreeMap<(ServerId, Scope), (Moment, BTreeSet<ItemId>)>,
     tell_at: Moment,
-    /// What a site may have received while most of its hosts were silent. Two hosts can give a refund its receipt.
+    /// What a site may have received while most of its hosts were silent. Two hosts can give a refund its receipt, and so can a far host.
     pub at_silent_sites: Unheard,
 }
 
 impl StrandedRefunds {
-    pub fn judge_sites(&mut self, health: &Health, reach: &Frontier, outbox: &mut Outbox, current: &Current) {
+    pub fn judge_sites(
+        &mut self,
+        health: &Health,
+        reach: &Frontier,
+        outbox: &mut Outbox,
+        current: &Current,
+    ) -> Result<()> {
         let topology = current.topology;
         let is_site = |scope: &Scope| *scope != topology.root && !topology.stock_scopes.contains(scope);
         let is_silent = |host: &&ServerId| **host != current.me && !health.is_present(**host);
         let mut sites = topology.scopes.iter().filter(|(scope, _)| is_site(scope));
         let is_any_silent = sites.any(|(_, hosts)| 2 * hosts.iter().filter(is_silent).count() > hosts.len());
-        self.at_silent_sites.judge(is_any_silent, reach, current.state, outbox);
+        let may_have_parked = !current.parked_homes()?.is_empty();
+        self.at_silent_sites.judge(is_any_silent || may_have_parked, reach, current.state, outbox);
+        Ok(())
     }
 
     pub fn hear(&mut self, now: Moment, teller: (ServerId, Scope), items: BTreeSet<ItemId>) {
