@@ -277,7 +277,7 @@ The last kind starts with the outage and outlasts it. We infer that refunds made
 
 **Also seen.**
 
-- In the 10 s after the region's return, some 2,000 customers of other regions heard `sold_out` of an item that had a refunded unit with a receipt. We suspect refunds that were still parked at the far hosts. It was not traced, and the checker has no rule on it.
+- In the 10 s after the region's return, some 2,000 customers of other regions heard `sold_out` of an item that had a refunded unit with a receipt. The checker has no rule on that. A small cluster showed the same of a refund that was still parked, and [that is fixed](../bugs/sold-out-before-parked-refunds.md).
 - The disk of server 1 filled during the final reads. It stopped, and served again a second later. No final read had to be repeated. The largest server had 17 GB of files.
 
 **The answers.** Far hosts gave the dead region's tills their receipts in time. The region does not catch up in 15 s, or in 70, while it also trades: that is now the first thing in the way. A healthy gateway refuses a crowd in a few milliseconds, but the rush's limits were missed.

@@ -35,3 +35,4 @@ def test_an_item_is_not_sold_out_while_its_refund_is_still_parked() -> None:
 
     assert eventually(is_sold, 60, 0.02)
     expect("sold_out" not in answers, f"a refunded mug is sold out, in {answers.count('sold_out')} of {len(answers)} answers")
+    expect(eventually(lambda: result(office.offer(3, MUG)) == "sold_out", 10), "the mug is not sold out once all is merged")
