@@ -282,6 +282,7 @@
 - [fresh-5: a sale that was taken on trust could fire no alert](fresh-5-sale-on-trust-fires-no-alert.md)
 - [gaps-1: a restore gave out the numbers of lost counted units again](gaps-1-restore-reuses-numbers.md)
 - [gate4-1: a gateway waited for a host that had left long before](gate4-1-waits-for-a-host-of-long-ago.md)
+- [give-up-parked: hosts that were well were called silent](give-up-parked.md)
 - [give-up-release: `release-frozen` ran during a lost region's roll call](give-up-release.md)
 - [give-up-resale: a region's flag showed effects before their causes, and a resale counted as a double spend](give-up-resale.md)
 - [give-up-vouch: a true vouch was refused for ten minutes after a lost region's till had called](give-up-vouch.md)
@@ -726,6 +727,7 @@
 - [slips-5: some of a closure's failures told of a group that was not saved](slips-5-failure-before-saved.md)
 - [slips-6: in Python, a closure that returned its edits as a generator expression sold without them](slips-6-generator-expression.md)
 - [slow-1: customers were told "offline" on a sound network](slow-1-offline-on-a-sound-network.md)
+- [`sold_out` while a refund was still parked](sold-out-before-parked-refunds.md)
 - [startover-1: a restore made sound tills throw away received sales](startover-1-restore-drops-received-sales.md)
 - [starts-1: a second shut-out made gates believe a stolen key again](starts-1-second-shut-out.md)
 - [starts-2: a leader's unused census grew with every grant](starts-2-unused-census.md)

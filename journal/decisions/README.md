@@ -120,6 +120,7 @@
 - [A backup of one side of a partition](partial-backups.md)
 - [The server's parts, and their threads](parts-and-threads.md)
 - [Payments that an earlier till can still refund](payments-in-trailing-fields.md)
+- [Pending sales amid a stream of refunds](pending-amid-refunds.md)
 - [Settling a backlog of pending sales](pending-backlogs.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
@@ -190,6 +191,7 @@
 - [WebSockets for browsers](websockets-for-browsers.md)
 - [What a gate costs](what-a-gate-costs.md)
 - [What a gate remembers after a restore](what-a-gate-remembers.md)
+- [A till's second sync, and its lookups](what-a-till-does-twice.md)
 - [What a vouch can check](what-a-vouch-can-check.md)
 - [What cannot be prevented](what-cannot-be-prevented.md)
 - [What servers refuse, and why no honest device meets it](what-servers-refuse.md)

@@ -10,6 +10,7 @@
 - [A check of the promises at 9ff6fb0d, with payments, SQL and lost regions](a-check-of-payments-sql-and-lost-regions.md)
 - [A check of the last fixes, from 05bf0ab9 to ea26dad6](a-check-of-the-last-fixes.md)
 - [A check of every promise at 22ab91a1, and of the season's features](a-check-of-the-season.md)
+- [A check of the promises, with regions and restores brought into the audit](a-check-with-disasters-in-the-audit.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [A season's operations](a-seasons-operations.md)
 - [A second reading of the changes from 70cd9337 to eca74c4c](a-second-reading-of-format-36.md)

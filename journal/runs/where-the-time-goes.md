@@ -281,3 +281,7 @@ The last kind starts with the outage and outlasts it. We infer that refunds made
 - The disk of server 1 filled during the final reads. It stopped, and served again a second later. No final read had to be repeated. The largest server had 17 GB of files.
 
 **The answers.** Far hosts gave the dead region's tills their receipts in time. The region does not catch up in 15 s, or in 70, while it also trades: that is now the first thing in the way. A healthy gateway refuses a crowd in a few milliseconds, but the rush's limits were missed.
+
+## The last build
+
+**The question.** Pending sales of a sold-out item [now end although its refunds go on](../decisions/pending-amid-refunds.md), and [tills use less CPU](../decisions/what-a-till-does-twice.md). Does `season.toml` now come to rest and pass its check, and how long do sales wait after a server's death in the busiest region? One machine carries a sixth of the fleet, and showed that backlog only with its credit held down on purpose. The cluster has the same shape as before, and the seed is again 6.
