@@ -1,9 +1,9 @@
-"""What is refused while devices that may have sold frozen units are waited for, and what the refusal says."""
+"""What is refused while the devices of a lost region or a recovery are waited for, and what the refusal says."""
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, FRIDAY, Cluster, Device, expect, result, seat, until
-from cases.test_regions import GIVE_UP, SURVIVORS, lose_a_sale, three_regions
+from cases.rig import BEER, CONTROL, FRIDAY, V35, Cluster, Device, eventually, expect, result, seat, until
+from cases.test_regions import FLAG, GIVE_UP, SURVIVORS, lose_a_sale, resell_in_the_last_moments, three_regions
 
 
 def release(office: Device, label: str, timeout_ms: int = 60_000) -> dict[str, object]:
@@ -52,3 +52,47 @@ def test_commands_that_need_parked_edits_blame_no_server_that_is_well() -> None:
         worked, said = cluster.command(*words)
         expect(not worked and "parked" in said and "give-up-region" in said, said)
         expect("silent" not in said and "empty disk" not in said, said)
+    cluster.binary = V35
+    said = cluster.command("export", "north", "--orders", "orders.csv").said
+    expect("are silent" in said, f"a program of format 35 is given no reason that it can read: {said}")
+
+
+def valid_sales(desk: Device) -> set[str]:
+    sales = desk.ask("audit", site="north", day="fri", detached=True, timeout_ms=120_000)["sales"]
+    return {it["sale"] for it in sales if not it["order"]["lines"][0]["ended"]}
+
+
+@mark.fixed("give-up-accept")
+def test_a_revoked_tills_resale_is_not_accepted_ahead_of_its_refund() -> None:
+    cluster, reseller, desk = resell_in_the_last_moments()
+    south = cluster.device("operator", "south", "south")
+    cluster.must("cluster", "revoke", "north/till")
+    reseller.online()
+    assert "north/desk" in cluster.command(*GIVE_UP).said
+    [first] = valid_sales(south)
+    until(lambda: reseller.id in cluster.command("cluster", "quarantine").said, 1)
+    if not CONTROL:
+        said = cluster.command("cluster", "accept", "north/till").said
+        expect(valid_sales(south.sync()) == {first}, "another site is shown the resale without its refund")
+        expect("give-up-region a" in said, said)
+    desk.online()
+    until(lambda: "north/desk" not in cluster.command(*GIVE_UP).said)
+    cluster.must(*GIVE_UP, FLAG)
+    until(lambda: cluster.command("cluster", "accept", "north/till").worked, 1)
+    expect(eventually(lambda: len(valid := valid_sales(south)) == 1 and first not in valid, 90, 1), "the resale is not the only valid sale")
+
+
+@mark.fixed("give-up-accept")
+def test_a_revoked_tills_units_are_not_released_during_the_roll_call() -> None:
+    cluster, till = three_regions()
+    till.hold("arena", seats=["14C"])
+    till.sync()
+    cluster.backup()  # It waits until the far hosts have the hold.
+    lose_a_sale(cluster, till)
+    cluster.must("cluster", "revoke", "north/till")
+    assert "nothing can be released" in cluster.command(*GIVE_UP).said
+    if not CONTROL:
+        worked, said = cluster.command("cluster", "release", "north/till", FLAG)
+        expect(not worked and "give-up-region a" in said, said)
+    cluster.must(*GIVE_UP, FLAG)
+    expect(cluster.command("cluster", "release", "north/till", FLAG).worked, "nothing is released after the roll call")

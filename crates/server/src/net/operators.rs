@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::deputies::{self, Denial};
 use crate::shell::{Inbox, Input};
-use crate::{DeviceAnswer, DeviceRefusal, Finding, OperatorAnswer, OperatorCall};
+use crate::{DeviceAnswer, Finding, OperatorAnswer, OperatorCall};
 
 /// The largest call names a position in every lane that there has ever been.
 const CALL_BYTES_MAX: usize = 4 << 20;
@@ -54,15 +54,11 @@ pub(super) async fn serve(
         }
         let (reply, answer) = oneshot::channel();
         inbox.post_from_caller(Input::Operator(session, call, reply), 0).await;
-        let Ok(mut answer) = answer.await else { break };
+        let Ok(answer) = answer.await else { break };
         if !is_trusted() {
             break;
         }
-        if let OperatorAnswer::Inquiry(Finding::Receipts(Some(Err(shortfall))))
-        | OperatorAnswer::Devices(DeviceAnswer::Refused(DeviceRefusal::Unheard(shortfall))) = &mut answer
-        {
-            *shortfall = shortfall.clone().readable_at(callers_latest);
-        }
+        let answer = with_readable_reason(answer, callers_latest);
         let answer = if prefers_json { in_json_if_report(answer, callers_latest) } else { answer };
         idle_max = IDLE_MAX + time_on_a_thin_link(answers.queue(&answer));
         if !matches!(timeout(idle_max, answers.flush()).await, Ok(Ok(()))) {
@@ -70,6 +66,19 @@ pub(super) async fn serve(
         }
     }
     inbox.post_from_caller(Input::Ended(session), 0).await;
+}
+
+/// A caller cannot read a reason that came after its own latest format.
+fn with_readable_reason(answer: OperatorAnswer, callers_latest: Format) -> OperatorAnswer {
+    match answer {
+        OperatorAnswer::Inquiry(Finding::Receipts(Some(Err(shortfall)))) => {
+            OperatorAnswer::Inquiry(Finding::Receipts(Some(Err(shortfall.readable_at(callers_latest)))))
+        }
+        OperatorAnswer::Devices(DeviceAnswer::Refused(refusal)) => {
+            OperatorAnswer::Devices(DeviceAnswer::Refused(refusal.readable_at(callers_latest)))
+        }
+        other => other,
+    }
 }
 
 /// A caller cannot read a report that names a format after its own latest.

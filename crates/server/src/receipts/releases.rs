@@ -11,14 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_cluster::{Current, LostRegion, RollStage, SessionId};
+use seamline_cluster::{Current, LostRegion, SessionId};
 use seamline_core::protocol::RequestId;
 use seamline_core::receipts::Whose;
 use seamline_core::rights::StockRequest;
 use seamline_core::{Identity, Moment, Position, Scope, ServerId};
 use seamline_log::LogLink;
 use seamline_store::disk::Result;
-use seamline_sync::{Hearing, Released, SaleSearch, Sighting};
+use seamline_sync::{DeviceRefusal, Hearing, Released, SaleSearch, Sighting};
 
 use super::census::{ABSENT_PATIENCE, Census, Ticket};
 use super::{Outbox, ReceiptsMessage, Round};
@@ -253,15 +253,14 @@ impl Release {
                 "sales of these units may be waiting at {scope}, whose hosts are down or behind: start one, and try again"
             ));
         }
+        // This follows the census, so that the cut has an operator's flag of a moment ago. Any home may have sold the units.
+        let awaited = lost.homes().iter().find_map(|&home| DeviceRefusal::during_roll_call(home, lost));
+        if let Some(refusal) = awaited.filter(|_| verdict.is_some()) {
+            return Step::Refuse(refusal.to_string());
+        }
         match (&pass.sighting, verdict) {
             (Some(sighting @ Sighting::Quarantined { .. }), _) => Step::Refuse(sighting.to_string()),
             (_, None) => Step::Wait,
-            // This follows the census, so that the cut has an operator's flag of a moment ago.
-            _ if lost.stage() != RollStage::Over => Step::Refuse(format!(
-                "the devices of region {region} are still waited for, and may have sold frozen units. \
-                `seamline cluster give-up-region {region}` lists them",
-                region = lost.region()
-            )),
             (_, Some(Err(shortfall))) => Step::Refuse(format!("{shortfall}. {}", shortfall.remedy())),
             (Some(sighting), _) if now - self.began_at >= PASS_PATIENCE => Step::Refuse(sighting.to_string()),
             (Some(_), _) => Step::SearchAgain,
