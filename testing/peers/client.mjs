@@ -1,6 +1,7 @@
 // One client's process. It does one job on one store, checks what it is told, and sends its figures to run.mjs.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { BACKLOG, clockMs, PAGE_ROWS, priceOf, product, PRODUCTS } from "./data.mjs";
@@ -21,6 +22,9 @@ async function durationMs(work) {
 }
 
 const percentile = (values, percent) => values.toSorted((left, right) => left - right)[Math.ceil((values.length * percent) / 100) - 1];
+
+/** Not `maxRSS`, which starts at the size of the parent process. */
+const peakMemoryMb = () => Number(/VmHWM:\s+(\d+)/.exec(readFileSync("/proc/self/status", "utf8"))[1]) / 1024;
 
 /** Tells run.mjs that this client has got so far, and waits for its word. */
 async function meet() {
@@ -128,7 +132,7 @@ const jobs = {
       "a sorted page, ms": percentile(pageTimes, 50),
       "its live update, ms": percentile(updateTimes, 50),
       "opening to the first page, ms": restartMs,
-      "peak memory meanwhile, MB": process.resourceUsage().maxRSS / 1024,
+      "peak memory meanwhile, MB": peakMemoryMb(),
     };
   },
 };

@@ -1,6 +1,7 @@
 // PouchDB on LevelDB, and one CouchDB with no TLS and no login.
 import { once } from "node:events";
 import { mkdirSync, writeFileSync } from "node:fs";
+import { Agent } from "node:http";
 
 import LevelDown from "leveldown";
 import find from "pouchdb-find";
@@ -33,15 +34,23 @@ export function admit(folder, url) {
 }
 
 // PouchDB never syncs its disk, and has no option for it. The others sync each commit, so it is made to for a sale or a new product.
-let mustSync = false;
+// Its indexes and checkpoints are written afterwards, and stay unsynced.
+let ownWrites = 0;
 const writeBatch = LevelDown.prototype._batch;
 LevelDown.prototype._batch = function (operations, options, callback) {
-  writeBatch.call(this, operations, { ...options, sync: mustSync }, callback);
+  writeBatch.call(this, operations, { ...options, sync: ownWrites > 0 }, callback);
 };
+
+function durably(write) {
+  ownWrites += 1;
+  return write().finally(() => (ownWrites -= 1));
+}
 
 export async function open(folder, url) {
   const local = new PouchDB(`${folder}/client`);
-  const server = new PouchDB(url, { skip_setup: true });
+  // Left to itself, it opens a connection for each request.
+  const agent = new Agent({ keepAlive: true });
+  const server = new PouchDB(url, { skip_setup: true, fetch: (address, request) => PouchDB.fetch(address, { ...request, agent }) });
   await local.info();
   const document = (each) => ({ _id: `product/${each.id}`, ...each });
   const page = async () => (await local.find({ selector: { aisle: 0, price: { $gte: 0 } }, sort: ["aisle", "price"], limit: PAGE_ROWS })).docs;
@@ -49,10 +58,7 @@ export async function open(folder, url) {
     close: () => local.close(),
     connect: () => once(local.replicate.to(server, { live: true, checkpoint: "source" }), "paused"),
     disconnect() {},
-    sell(id) {
-      mustSync = true;
-      return local.bulkDocs(Object.entries(saleRows(id)).map(([book, row]) => ({ _id: `${book}/${id}`, ...row })));
-    },
+    sell: (id) => durably(() => local.bulkDocs(Object.entries(saleRows(id)).map(([book, row]) => ({ _id: `${book}/${id}`, ...row })))),
     async upload() {
       await local.replicate.to(server, { batch_size: 2000 });
     },
@@ -72,10 +78,7 @@ export async function open(folder, url) {
     countProducts: async () => (await local.info()).doc_count,
     index: () => local.createIndex({ index: { fields: ["aisle", "price"] } }),
     page,
-    addProduct(each) {
-      mustSync = true;
-      return local.put(document(each));
-    },
+    addProduct: (each) => durably(() => local.put(document(each))),
     onPage(listener) {
       local.changes({ since: "now", live: true }).on("change", async () => listener(await page()));
     },
