@@ -31,6 +31,8 @@ fn after_failures(failures: u32, code: &str) -> Ending {
 
     let report: Value =
         serde_json::from_slice(&fs::read(directory.path().join("out.json")).unwrap()).unwrap();
+    let repeats = report["final_reads_repeated"].as_u64().unwrap();
+    assert_eq!(verdict.contains("MISSED: final_reads_repeated"), repeats > 0, "{verdict}");
     let files = fs::read_dir(directory.path().join("out.record")).unwrap().map(|file| file.unwrap().path());
     let files = files.filter(|path| path.to_string_lossy().ends_with(".jsonl.zst"));
     let texts =
@@ -38,7 +40,7 @@ fn after_failures(failures: u32, code: &str) -> Ending {
     let is_failure = |line: &&str| line.contains("\"got\"") && line.contains("it faltered");
     Ending {
         has_passed: output.status.success(),
-        repeats: report["final_reads_repeated"].as_u64().unwrap(),
+        repeats,
         recorded_failures: texts.map(|text| text.lines().filter(is_failure).count()).sum(),
     }
 }

@@ -133,6 +133,12 @@ impl Report {
             .collect();
         self.missed.extend(sold_out::complaint(self));
         self.missed.extend(strain::complaint(self));
+        // The checker passes a record with such a repeat, so nothing else would tell of it.
+        if let Some(count @ 1..) = figures.get("final_reads_repeated").and_then(Value::as_u64) {
+            self.missed.push(format!(
+                "final_reads_repeated is {count}: no server answered, after traffic had stopped"
+            ));
+        }
     }
 
     /// Every key with its value.
