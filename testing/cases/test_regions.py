@@ -154,7 +154,7 @@ def test_a_resale_that_is_merged_at_the_flag_counts_as_a_double_spend_only_if_it
 @mark.fixed("give-up-unmergeable")
 def test_a_roll_call_that_lacks_a_server_ends_only_with_the_second_flag() -> None:
     cluster, till = three_regions()
-    lose_a_sale(cluster, till)
+    sale = lose_a_sale(cluster, till)
     assert "Its scopes serve" in cluster.command(*GIVE_UP).said
     cluster.kill(9)
     first = cluster.begin(*GIVE_UP, FLAG)
@@ -163,7 +163,12 @@ def test_a_roll_call_that_lacks_a_server_ends_only_with_the_second_flag() -> Non
     expect(cluster.command(*GIVE_UP, FLAG, "--accept-losing-edits").worked, "nothing ends the roll call")
     expect(eventually(lambda: "recovering" not in {alarm["kind"] for alarm in cluster.alarms()}, 30, 1), "the roll call goes on")
     cluster.start(9)  # A cut counts as lost only while every member serves.
+    other = cluster.device("till", "other")
+    expect(result(other.offer(2, seat("14C"))) != "confirmed", "a seat is sold again before its sale has come")
     expect(till.online().syncs(90), "the till is still shown nothing")
+    expect(sale in cluster.confirmed(), "the till's sale is lost")
+    expect("Released 1 units" in cluster.must("release-frozen", FLAG), "the unsold seat alone is not released")
+    expect(result(other.offer(3, seat("14C"))) != "confirmed", "a seat is sold again after its sale has come")
 
 
 @mark.fixed("give-up-interrupted")

@@ -124,7 +124,7 @@ fn abandon_one(world: &mut World, lost: Region) -> Verdict {
     }
     turmoil_for(world, 2000..=20_000)?;
     if away.is_some() && world.dice.percent(50) {
-        give_the_flag(world)?;
+        give_either_flag(world)?;
         turmoil_for(world, 2000..=8000)?;
     }
     away.into_iter().for_each(|device| world.handhelds[device].offline_until = world.now);
@@ -195,6 +195,30 @@ pub(crate) fn give_the_order(world: &mut World, region: Region) -> Verdict {
     })
 }
 
+/// The choice is derived and not drawn, so that it changes no other draw.
+fn give_either_flag(world: &mut World) -> Verdict {
+    if world.handhelds.len().is_multiple_of(4) { skip_the_pause(world) } else { give_the_flag(world) }
+}
+
+/// Any edit of the region's devices may then show before its causes, but still no unit may be sold twice.
+fn skip_the_pause(world: &mut World) -> Verdict {
+    tracing::warn!("both flags");
+    world.coverage.note("region: the roll call was ended with no pause");
+    let (steward, root, number) = (world.plan.steward, world.plan.topology.root, regions_lost(world));
+    insist(world, |world| {
+        let lost = world.lost_region_at(steward).filter(|lost| lost.number() == number);
+        if lost.as_ref().is_some_and(|lost| lost.stage() == RollStage::Over) {
+            return None;
+        }
+        let homes = lost.iter().flat_map(|lost| lost.homes());
+        let affected =
+            world.handhelds.iter().filter(|it| homes.clone().any(|home| *home == it.identity.home));
+        world.oracle.accept_loss_of(&affected.flat_map(|it| it.memory.writers.clone()).collect());
+        world.call(steward, root, DeviceCall::EndRollCall(number));
+        Some("the second flag never counts".into())
+    })
+}
+
 pub(crate) fn give_the_flag(world: &mut World) -> Verdict {
     tracing::warn!("the flag");
     world.coverage.note("region: the roll call was ended by the flag");
@@ -240,7 +264,7 @@ fn end_the_roll_call(world: &mut World) -> Verdict {
             is_hopeless &= handheld.is_gone || !may_come;
         }
         if is_hopeless {
-            return give_the_flag(world);
+            return give_either_flag(world);
         }
         Rule::Progress
             .require(world.now < deadline, || format!("the roll call never ends, with {absent:?} absent"))?;
