@@ -238,19 +238,25 @@ class DrawnCluster(Cluster):
 
     def force(self, victim: Server) -> None:
         with self.standstill(victim, "after a force") as voted_in:
+            unforced = [scope for scope in self.hosts if scope in voted_in]  # The root is the first.
             for pause_s in (0, 4):  # A leader that has lost its majority takes a moment to say so.
                 time.sleep(pause_s)
-                for scope in self.hosts:  # The root is the first.
-                    if scope in voted_in and scope not in self.leaders():
-                        self.force_seam(scope)
+                for scope in list(unforced):
+                    if scope not in self.leaders() and self.force_seam(scope):
+                        unforced.remove(scope)  # A second force would hide one that had left it with no leader.
 
-    def force_seam(self, scope: str) -> None:
-        """The order is refused if the seam has found a leader by itself. The root of three members first needs a vouch, which is true."""
+    def force_seam(self, scope: str) -> bool:
+        """False if the seam has found a leader by itself. The root of three members first needs a vouch, which is true."""
+        is_forced = False
+
         def is_led() -> bool:
+            nonlocal is_forced
             done = self.command("cluster", "force-seam", scope, "--accept-selling-twice", check=False)
+            is_forced = done.returncode == 0
             if len(self.servers) == 3 and "seamline cluster vouch" in done.stderr:
                 numbers = ",".join(str(server.number) for server in self.running())
                 self.command("cluster", "vouch", numbers, "--accept-selling-twice")
-            return done.returncode == 0 or scope in self.leaders()
+            return is_forced or scope in self.leaders()
 
         comes_true(is_led)
+        return is_forced
