@@ -282,6 +282,7 @@
 - [fresh-5: a sale that was taken on trust could fire no alert](fresh-5-sale-on-trust-fires-no-alert.md)
 - [gaps-1: a restore gave out the numbers of lost counted units again](gaps-1-restore-reuses-numbers.md)
 - [gate4-1: a gateway waited for a host that had left long before](gate4-1-waits-for-a-host-of-long-ago.md)
+- [give-up-accept: an operator's orders overtook a lost region's roll call](give-up-accept.md)
 - [give-up-parked: hosts that were well were called silent](give-up-parked.md)
 - [give-up-release: `release-frozen` ran during a lost region's roll call](give-up-release.md)
 - [give-up-resale: a region's flag showed effects before their causes, and a resale counted as a double spend](give-up-resale.md)

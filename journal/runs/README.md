@@ -14,6 +14,7 @@
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [A season's operations](a-seasons-operations.md)
 - [A second reading of the changes from 70cd9337 to eca74c4c](a-second-reading-of-format-36.md)
+- [A second reading of the changes from a24aabcb to eb09ea71](a-second-reading-of-the-fixes-for-0.4.0.md)
 - [Against the first version, and against PostgreSQL](against-the-first-version.md)
 - [Against release 0.1.0](against-the-release.md)
 - [Gates and the box office, tried as a festival would use them](attacking-hints-and-the-box-office.md)
@@ -22,6 +23,7 @@
 - [The audit's runs](audit-runs.md)
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
+- [Benchmarks before the final build](benchmarks-before-the-final-build.md)
 - [The check of the first fixes](check-of-the-first-fixes.md)
 - [The check of the last fixes](check-of-the-last-fixes.md)
 - [The check after five mechanisms were taken away](check-of-the-removals.md)
