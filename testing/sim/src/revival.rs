@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use seamline_core::{Scope, ServerId};
+use seamline_core::{Position, Scope, ServerId};
+use seamline_server::{Finding, Inquiry};
 
 use crate::churn::{SEALING_TIME, raise_floor, restart};
 use crate::oracle::Bucket;
-use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, wait};
-use crate::violation::Verdict;
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, SPREAD_TIME_MAX, audit, heal, wait};
+use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
 /// Long enough after a restart for the lane before it to seem finished for good.
@@ -68,6 +69,7 @@ fn stranded_batch(world: &mut World) -> Verdict {
     raise_floor(world, 0, FLOOR_RAISES)?;
 
     let companion = others.pop().expect("there is another server");
+    wait_for_third_copies(world, [server, companion], &others)?;
     pause(world, &others);
     world.replace_disk(companion, Default::default(), Duration::ZERO);
     world.replace_disk(server, disk, Duration::ZERO);
@@ -77,6 +79,37 @@ fn stranded_batch(world: &mut World) -> Verdict {
     wait_for_receipts(world, author)?;
     world.coverage.note("fault: a mislaid disk came back beside an empty one");
     Ok(())
+}
+
+/// A batch that both of the pair hold may have a receipt, or be a cut that a device was shown. It must outlive their disks.
+/// One that only one of them holds is neither, and is not waited for.
+fn wait_for_third_copies(world: &mut World, pair: [ServerId; 2], others: &[ServerId]) -> Verdict {
+    let deadline = world.now + SPREAD_TIME_MAX;
+    while let Some(batch) = held_only_by(world, pair, others) {
+        Rule::Progress.require(world.now < deadline, || format!("only servers {pair:?} ever get {batch}"))?;
+        world.run_for(Duration::from_millis(1))?;
+    }
+    Ok(())
+}
+
+fn held_only_by(world: &mut World, pair: [ServerId; 2], others: &[ServerId]) -> Option<Position> {
+    let [first, second] = pair.map(|server| held(world, server));
+    let elsewhere: Vec<_> = others.iter().flat_map(|&server| held(world, server)).collect();
+    let has = |held: &[Position], batch: Position| {
+        held.iter().any(|last| last.lane == batch.lane && last.number >= batch.number)
+    };
+    let mut ends = first.iter().chain(&second).copied();
+    ends.find(|&batch| has(&first, batch) && has(&second, batch) && !has(&elsewhere, batch))
+}
+
+/// The last batch that a server has of each lane.
+fn held(world: &mut World, server: ServerId) -> Vec<Position> {
+    let host = world.hosts.get_mut(&server).expect("the server exists");
+    let now = host.machine.clock.read(world.now);
+    match host.server.as_mut().expect("the server runs").inquire(&Inquiry::Held, now) {
+        Ok(Finding::Held(held)) => held,
+        other => panic!("server {server} does not say what it holds: {other:?}"),
+    }
 }
 
 /// What they have already sent is lost too.
