@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, NEW, Cluster, eventually, expect, line, result, run, until
+from cases.rig import CONTROL, ENTRY, NEW, Cluster, Device, eventually, expect, line, result, run, until
 from cases.rig.disks import hang_disk, inject, noise, small_disk
 
 
@@ -29,6 +29,39 @@ def test_a_device_that_watched_more_than_its_disk_holds_can_unwatch_that():
     expect(van.syncs(), "the device does not sync")
     van.send("watch", prefix="photo/2")
     expect(van.syncs(60) and len(van.keys("photo/2/")) == 80, "a tenth of the rows does not fit either")
+
+
+def overfull_van(kept_jobs: int) -> Device:
+    """A device that holds 400 kB for each kept job, and has then watched 50 MB of photos on a disk of 40 MiB."""
+    cluster = Cluster()
+    office, van = cluster.office(), cluster.device("member", disk=small_disk(400 if CONTROL else 40))
+    for prefix in [f"plan/{job}" for job in range(kept_jobs)] + [f"photo/{job}" for job in range(125)]:
+        office.ask("commit", edits=[{"set": f"{prefix}/{number}", "value": noise(5000)} for number in range(80)])
+    office.sync()
+    van.ask("watch", prefix="plan/")
+    van.send("watch", prefix="photo/")
+    assert CONTROL or eventually(lambda: "full" in str(van.status("last_error")), 60)
+    return van
+
+
+@mark.fixed("handheld-6-at-once")
+@mark.needs("namespaces")
+def test_a_full_device_can_watch_less_right_after_it_unwatches() -> None:
+    van = overfull_van(kept_jobs=0)
+    van.ask("unwatch", prefix="photo/")
+    van.send("watch", prefix="photo/2")
+    expect(van.syncs(60) and len(van.keys("photo/2/")) == 80, "a tenth of the rows does not fit either")
+
+
+@mark.bug("handheld-6-kept-rows", race=True)
+@mark.needs("namespaces")
+def test_a_full_device_that_keeps_other_rows_can_use_the_room_of_those_that_it_unwatches() -> None:
+    van = overfull_van(kept_jobs=12)
+    time.sleep(8)  # It takes the last rows that fit.
+    van.ask("unwatch", prefix="photo/")
+    assert van.syncs()
+    van.send("watch", prefix="photo/2")
+    expect(van.syncs(30) and len(van.keys("photo/2/")) == 80, "a tenth of the rows does not fit either")
 
 
 @mark.bug("handheld-6-growing", race=True)

@@ -108,7 +108,12 @@ impl<S: Storage> Io<S> {
     /// Like [`Self::take`], for rows that can wait. They must not take the room in which the device would drop them again.
     pub fn take_unless_cramped(&mut self, batch: WriteBatch) -> Result<(), Error> {
         self.check_running()?;
-        self.storage.synced.check_room_for(batch.bytes()).inspect_err(|error| self.note_error(error))?;
+        if let Err(error) = self.storage.synced.check_room_for(batch.bytes()) {
+            // Deletions give room back only once they are saved, and tidying asks for no sync.
+            self.is_sync_wanted |= self.storage.has_open_batches();
+            self.note_error(&error);
+            return Err(error.into());
+        }
         self.take(batch)
     }
 
