@@ -285,3 +285,45 @@ The last kind starts with the outage and outlasts it. We infer that refunds made
 ## The last build
 
 **The question.** Pending sales of a sold-out item [now end although its refunds go on](../decisions/pending-amid-refunds.md), and [tills use less CPU](../decisions/what-a-till-does-twice.md). Does `season.toml` now come to rest and pass its check, and how long do sales wait after a server's death in the busiest region? One machine carries a sixth of the fleet, and showed that backlog only with its credit held down on purpose. The cluster has the same shape as before, and the seed is again 6.
+
+One run of `fa3bc4f9`, without link-time optimisation, for 136 core-hours. The release has one later change, for devices with a full disk. **It came to rest and passed its check, and it missed every limit on time.** The hypervisor took 13% from the median server's machine, and up to 29%. It took 12% from the median machine of devices, and up to 39%. So the lab again says that the figures do not count.
+
+| | the run before | this run | limit |
+| --- | ---: | ---: | ---: |
+| violations; leaked units | not proven | 0; 0 | 0; 0 |
+| edits a second | **59,626** | 60,570 | 60,000 |
+| the median site's tap to gate, p50; p99, ms | 136; **914** | 107; **730** | 250 |
+| the worst site's | 206; **17,633** | 130; **2,048** | 250 |
+| the worst 5 s of a server's death, p99, s | **129** | **13.3** | 1 |
+| the rush: winners' p99; losers', ms | **1,301; 1,427** | **505; 377** | 500; 100 |
+| the rise in others' p99 meanwhile, ms | | **90** | 25 |
+| false refusals in trade; in the rush, % | **5.2; 53** | **3.2; 26** | 1 |
+| offline sales served, of those that were due, % | | 97.3 | 95 |
+| for each sale: servers' CPU, ms; writes, kB; links, kB | 2.8; 37; 12.9 | 2.6; 37; 12.7 | |
+
+The earlier run lost more to the hypervisor, and one server of the busiest region was starved in it. So these two runs do not say what the changes gained. Their own entries have the alternating runs.
+
+| sales, at all sites | leg, ms | floor | p50 | p90 | p99 |
+| --- | --- | ---: | ---: | ---: | ---: |
+| held: 83% | tap to answer | 10 | 24 | 45 | 393 |
+| | answer to receipt | 22 | 49 | 87 | 260 |
+| | receipt to gate | 10 | 19 | 47 | 310 |
+| | **tap to gate** | **42** | **101** | **175** | **954** |
+| claimed at the site: 7% | **tap to gate** | **64** | **190** | **374** | **1,351** |
+| claimed of the tour: 10% | **tap to gate** | **64** | **182** | **344** | **1,333** |
+
+| % of the time while traffic ran | the median machine | 90% | the most |
+| --- | ---: | ---: | ---: |
+| servers' machines: computing; in the kernel | 15; 20 | 18; 22 | 20; 23 |
+| idle; taken by the hypervisor | 50; 13 | 61; 21 | 64; 29 |
+| devices' machines: computing; in the kernel | 26; 25 | 30; 29 | 34; 32 |
+| idle; taken by the hypervisor | 36; 12 | 49; 24 | 55; 39 |
+| a server's store thread, of one core | 48 | 65 | 66 |
+
+**Why the last were last.** At the four slowest sites, every sale of the slowest 1% waited on one machine of devices, which lost 38% of its time. So did 85% of the median site's. The worst sites are no longer the busiest region's, and no store thread was over two thirds busy.
+
+That does not mean that a quiet fleet would meet 250 ms. A claimed sale's p90 is 344 to 374 ms, and one sale in six claims. In the first 85 s, before any fault, the p99 over all sites was 360 to 540 ms in the slices that we read. The 13 s after the server's death were not traced.
+
+Over a third of the false refusals in trade are of one best-seller, in the first 30 s, as its last units went. The rest are of other items as they ran out.
+
+**What stands in the way** is, in order: a large region's catching up after an outage, claims, false refusals as an item runs out, and the 49 ms to a second disk. No run has had machines to itself.
