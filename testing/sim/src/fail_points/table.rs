@@ -70,6 +70,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("late-run-overtakes-its-elder", giving_up::a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_it, &[Causality]),
     // A till answers once all that it has is on servers.
     Guard::scene("till-answers-before-it-delivers", giving_up::a_till_that_is_heard_has_parked_all_that_its_region_lost, &[Durability]),
+    // A host that parks takes no device off the list of those with parked groups.
+    Guard::scene("courier-unlists-its-own-parking", giving_up::a_sale_that_is_parked_during_the_pause_outlives_its_till, &[Durability]),
     // One that was put back may have lost what others have seen.
     Guard::scene("put-back-till-answers-for-its-past", giving_up::a_till_that_was_put_back_cannot_answer_for_its_past, &[Alarm]),
 

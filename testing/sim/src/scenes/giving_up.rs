@@ -1,9 +1,10 @@
 //! North's region is lost with its last sales, and an operator gives it up.
 
 use seamline_core::{ServerId, Shape, Units};
-use seamline_server::Absence;
+use seamline_device::{Error, Status};
+use seamline_server::{Absence, RollStage};
 #[cfg(test)]
-use seamline_server::{Order, RollStage, Ruling};
+use seamline_server::{Order, Ruling};
 
 use super::far_hosts::three_regions;
 use super::outboxes::{go_online, require_sold, sell, until_received};
@@ -42,7 +43,6 @@ fn lose_ten_sales(world: &mut World) -> Verdict {
     until_received(world)
 }
 
-#[cfg(test)]
 fn stage_of(world: &mut World) -> Option<RollStage> {
     world.lost_region_at(FAR_HOST).filter(|lost| lost.number() > 0).map(|lost| lost.stage())
 }
@@ -72,6 +72,48 @@ pub(crate) fn a_till_that_is_heard_has_parked_all_that_its_region_lost() -> Verd
     heal(&mut world)?;
     assert_eq!(world.plan.topology.voters(scope("north")), ids(&[4, 5, 6]));
     require_sold(&mut world, 3000)
+}
+
+/// The first till's backlog prolongs the pause. The other sells through the host that merges, at each moment around that at
+/// which its earlier sale is done with, and is destroyed at its receipt.
+#[cfg_attr(test, test)]
+pub(crate) fn a_sale_that_is_parked_during_the_pause_outlives_its_till() -> Verdict {
+    const LATECOMER: usize = 2;
+    let sell_one = |world: &mut World| {
+        world.with_app(OTHER, |app| {
+            let outcome = app.run.replica.commit::<_, Error>(app.now, |tx| tx.add(scope("north"), "sold", 1));
+            outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
+        })
+    };
+    let until = |world: &mut World, device: usize, what: &str, is_so: fn(&Status) -> bool| {
+        catch_moment(world, what, |world| {
+            world.handhelds[device].status(world.now).is_some_and(|it| is_so(&it))
+        })
+    };
+    for delay_ms in (200..300).step_by(10) {
+        let mut world = enrolled(three_regions(3))?;
+        world.take_offline(LATECOMER, FOR_GOOD);
+        cut_off(&mut world);
+        sell_one(&mut world)?;
+        sell(&mut world, 0..2000, 20)?;
+        until(&mut world, TILL, "the backlog is in the region", Status::is_synced)?;
+        until(&mut world, OTHER, "the first sale is in the region", Status::is_synced)?;
+        lose_the_region(&mut world, FIRST);
+        give_the_order(&mut world, FIRST)?;
+        world.handhelds[OTHER].confined_to = Some(FAR_HOST);
+        require_absent(&mut world, &[(LATECOMER, Absence::Silent)])?;
+        world.handhelds[LATECOMER].offline_until = world.now;
+        catch_moment(&mut world, "the pause begins", |world| stage_of(world) == Some(RollStage::Merging))?;
+        world.run_for(ms(delay_ms))?;
+        sell_one(&mut world)?;
+        world.run_for(ms(1))?;
+        until(&mut world, OTHER, "the second sale has its receipt", |status| status.unreceived_groups == 0)?;
+        world.wipe_device(OTHER, FOR_GOOD);
+        finish_changes(&mut world)?;
+        heal(&mut world)?;
+        require_sold(&mut world, 2002)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -258,6 +258,7 @@ impl Sessions {
                 self.courier(origin).step = Step::Greet(name);
             }
             None if run.is_some() => {}
+            None if self.may_be_parking(origin.0, current)? => return Ok(()),
             None => {
                 let removal = rows::removal_of_device(origin, state)?;
                 self.uploads.clerk.own.extend(removal.map(|edit| (origin.0, vec![edit])));
@@ -266,6 +267,16 @@ impl Sessions {
         }
         self.couriers.make_due(origin);
         Ok(())
+    }
+
+    /// Whether this server may have parked groups that the cut lacks, as a host can in a roll call. It must then take no device
+    /// off the list, since a removal also replaces all that its own writer wrote before. The closing of its notice follows those groups.
+    fn may_be_parking(&self, home: Scope, current: &Current) -> Result<bool> {
+        let mut notices = current.parking_notices()?.into_iter();
+        let is_open =
+            notices.any(|(_, it)| it.home == home && it.far_host == current.me && it.is_open(current));
+        Ok((is_open || self.parking.unserved.contains_key(&home))
+            && !fail_point!("courier-unlists-its-own-parking"))
     }
 
     /// Whether the groups that may lack causes must wait for a roll call.

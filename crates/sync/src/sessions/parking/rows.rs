@@ -3,7 +3,7 @@
 //! | key in the home, since format 36 | value |
 //! | --- | --- |
 //! | `$parked/<device>/<run>/<sequence>` | a [`Parked`] |
-//! | `$parked/-<device>` | the device. It is rewritten with each of its groups, so only a cut that has them all can remove it. |
+//! | `$parked/-<device>` | the device. It is rewritten with each of its groups, so another server can remove it only from a cut that has them all. The one that parks waits. |
 
 use std::ops::ControlFlow;
 
