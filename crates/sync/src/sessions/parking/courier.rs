@@ -15,6 +15,7 @@ use seamline_core::{DeviceId, Edit, LifeId, Negotiated, RunId, Scope, fail_point
 use seamline_seam::Seams;
 use seamline_store::disk::Result;
 
+use super::Stage;
 use super::rows::{self, Greeting, Page, Parked};
 use crate::access::{Entitlement, kept_group};
 use crate::outbox::Outbox;
@@ -178,7 +179,10 @@ impl Sessions {
     }
 
     fn remove_closed_notices(&mut self, home: Scope, current: &Current) -> Result<()> {
+        // Its own may have been opened again since this cut, and the removal would replace that too.
+        let is_reopened = self.parking.unserved.get(&home).is_some_and(|stage| *stage != Stage::Unasked);
         let notices = current.parking_notices()?.into_iter();
+        let notices = notices.filter(|(_, notice)| !is_reopened || notice.far_host != current.me);
         let closed = notices.filter(|(_, notice)| notice.home == home && !notice.is_open(current));
         let edits = Vec::from_iter(closed.map(|(version, notice)| notice.removal(version, current)));
         self.uploads.clerk.own.extend((!edits.is_empty()).then_some((current.topology.root, edits)));
