@@ -77,17 +77,22 @@ fn a_claim_waits_for_no_beat() -> Verdict {
 }
 
 /// With eighteen servers, batches go to other regions in bundles.
+///
+/// One run's median is of a dozen waits, in steps of 10 ms, and moves by a step with the draws. So this takes the mean of several.
 #[test]
 fn a_far_grant_waits_for_no_bundle() -> Verdict {
-    let wait = |servers: u16| {
+    const SEEDS: u32 = 16;
+    let wait_in = |servers: u16, seed: u32| {
         let mut plan = two_regions();
         plan.tuning.seal_interval = ms(100);
         for id in 7..=servers {
             let info = ServerInfo { address: format!("server-{id}"), region: "elsewhere".into() };
             plan.topology.servers.insert(ServerId(id), info);
         }
-        median_wait_for_grant(&mut stage(plan, 0)?, FAR)
+        median_wait_for_grant(&mut stage(plan, seed.into())?, FAR)
     };
+    let wait =
+        |servers| (0..SEEDS).map(|seed| Ok(wait_in(servers, seed)? / SEEDS)).sum::<Verdict<Duration>>();
     let (unbundled, bundled) = (wait(6)?, wait(18)?);
     assert!(bundled <= unbundled + ms(10), "{bundled:?}, against {unbundled:?}");
     Ok(())
