@@ -74,3 +74,9 @@ Of 400 seeds, 390 keep their trace hash, and all pass. No fail point is assigned
 ## After the fix
 
 Twelve more seeds of `chaos` with regions were begun on 6bc94e07, and some of the older check. When this was written, 5 and 2 had ended, and all of those had passed.
+
+## A scene that rested on its seed
+
+`a_far_grant_waits_for_no_bundle` passed at 3ff807e3 and failed at c8529c35, with 150 ms against 130. It compared two medians of a dozen waits, in steps of 10 ms. Over 96 seeds it fails 13 times on the earlier build and 11 on the later, and the mean waits are 137.6 and 143.8 ms before, and 137.9 and 143.9 after. So only the draws had moved.
+
+It now takes the mean of 16 seeds, with the same limit. A model that had not written that change planted three bugs in the sending of bundles, and it caught each. Both forms hide a slow first grant, of about 560 ms, in 76 of 96 seeds with eighteen servers and 9 with six. That is as old as the earlier build, and was not traced.
