@@ -73,7 +73,7 @@ Of 400 seeds, 390 keep their trace hash, and all pass. No fail point is assigned
 
 ## After the fix
 
-Twelve more seeds of `chaos` with regions were begun on 6bc94e07, and some of the older check. When this was written, 5 and 2 had ended, and all of those had passed.
+Twelve more seeds of `chaos` with regions ran on 6bc94e07, which has the released product, and four of the older check. Fifteen passed. In 83005, one sale with a `wait_ms` of 10 was answered `pending` after 5.3 s, where the rule allows 5. Its till had been put back to an old copy a second earlier, and the machine's load was about 300. That fits the known waits of a restored till, `deadline-2` and `tape-7`, and was not traced further. No other rule broke.
 
 ## A scene that rested on its seed
 
