@@ -80,3 +80,7 @@ Twelve more seeds of `chaos` with regions ran on 6bc94e07, which has the release
 `a_far_grant_waits_for_no_bundle` passed at 3ff807e3 and failed at c8529c35, with 150 ms against 130. It compared two medians of a dozen waits, in steps of 10 ms. Over 96 seeds it fails 13 times on the earlier build and 11 on the later, and the mean waits are 137.6 and 143.8 ms before, and 137.9 and 143.9 after. So only the draws had moved.
 
 It now takes the mean of 16 seeds, with the same limit. A model that had not written that change planted three bugs in the sending of bundles, and it caught each. Both forms hide a slow first grant, of about 560 ms, in 76 of 96 seeds with eighteen servers and 9 with six. That is as old as the earlier build, and was not traced.
+
+## An erasure that was only partly mended
+
+`parked-and-erased` passed in two whole runs of the tests, and failed in a third: the name was still in the restored servers' state after 180 s. So [its fix](where-features-meet.md) closed only one way to that. The run's files were not kept. The case is now an open bug that depends on timing, with its limit unchanged. It still fails the suite if a read shows the buyer.

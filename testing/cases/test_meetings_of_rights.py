@@ -117,7 +117,7 @@ def test_a_revoked_tills_parked_sale_stands_and_its_later_one_waits_in_quarantin
     expect(eventually(lambda: cluster.confirmed() == {parked["sale"], later["sale"]}, 120, 1), "the accepted sale is missing")
 
 
-@mark.fixed("parked-and-erased")
+@mark.bug("parked-and-erased", race=True)
 def test_an_erased_buyer_leaves_the_files_of_servers_that_were_restored_with_the_sale_parked() -> None:
     cluster, till = three_regions()
     name = secrets.token_hex(16)
@@ -132,7 +132,7 @@ def test_an_erased_buyer_leaves_the_files_of_servers_that_were_restored_with_the
     until(lambda: cluster.command("erase", sale["sale"]).worked, 1)
     cluster.restore(backup)
     cluster.recovery("--accept-losing-edits")
-    expect([order["customer"] for order in until(cluster.export, 1)] == [{}], "the buyer is shown again")
+    assert [order["customer"] for order in until(cluster.export, 1)] == [{}], "the buyer is shown again"
     expect(eventually(lambda: not files_with(name, cluster.folder), 180, 1), "the buyer stays in the servers' files")
 
 
