@@ -23,8 +23,10 @@ pub enum Format {
     V34 = 34,
     /// That of the release after it.
     V35 = 35,
-    /// This release's.
+    /// That of release 0.4.0.
     V36 = 36,
+    /// This release's.
+    V37 = 37,
 }
 
 /// The number of a format that this release does not have.
@@ -34,13 +36,13 @@ pub struct UnknownFormat(pub u32);
 
 impl Format {
     /// All whose stored data this release reads, the oldest first.
-    pub const ALL: [Self; 4] = [Self::V33, Self::V34, Self::V35, Self::V36];
+    pub const ALL: [Self; 5] = [Self::V33, Self::V34, Self::V35, Self::V36, Self::V37];
     /// The first that was released.
     pub const OLDEST: Self = Self::V33;
     /// The oldest that this release speaks, or runs a cluster at.
     pub const SPOKEN_MIN: Self = Self::V35;
     /// The one that a new cluster starts at.
-    pub const LATEST: Self = Self::V36;
+    pub const LATEST: Self = Self::V37;
 
     /// All that this release speaks, the oldest first.
     pub fn spoken() -> impl Iterator<Item = Self> {
