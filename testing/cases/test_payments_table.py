@@ -1,0 +1,17 @@
+"""The books' SQL tables."""
+
+from cases.rig import CONTROL, ENTRY, Cluster, expect
+from pytest import mark
+
+
+@mark.bug("money-6")
+def test_an_upgrade_that_is_paid_on_a_later_day_is_no_refund_in_the_table_of_payments() -> None:
+    desk = Cluster().device("supervisor")
+    desk.ask("declare_books")
+    pair = ENTRY | {"count": 2}
+    sale, day = desk.sell(1, pair, tender="cash")["sale"], "fri" if CONTROL else "sat"
+    assert desk.ask("upgrade", sale=sale, places=[1], to=ENTRY | {"item": "box", "price": 12000}, day=day, tender="cash")["total"] == 7500
+    assert desk.ask("refund", sale=sale, places=[2], day=day, tender="cash")["total"] == 4500
+
+    kinds = desk.sync().ask("sql", sql="SELECT kind, sum(amount) FROM payments WHERE kind <> 'sale' GROUP BY 1 ORDER BY 1")["rows"]
+    expect(kinds == [["refund", -4500], ["upgrade", 7500]], f"an upgrade took 7500 and a refund paid 4500, but the table has {kinds}")
