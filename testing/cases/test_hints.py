@@ -50,7 +50,7 @@ class Clock:
         Path("next-clock").rename(self.file)
 
 
-@mark.bug("trial-1")
+@mark.fixed("trial-1")
 @mark.parametrize("asker", ["gate", "desk"])
 def test_a_refund_that_neighbours_have_heard_of_lasts_through_a_weekend_with_no_uplink(asker):
     cluster, clock = Cluster(), Clock()
@@ -79,7 +79,7 @@ def test_a_refund_that_neighbours_have_heard_of_lasts_through_a_weekend_with_no_
         expect("error" in second.attempt("refund", sale=weekend["sale"]), "a desk pays the refund that it had refused")
 
 
-@mark.bug("trial-2")
+@mark.fixed("trial-2")
 def test_each_ticket_of_a_coach_party_gets_in_once_although_they_come_among_other_guests():
     party_size, others_between = 40 if CONTROL else 100, 80
     cluster = Cluster()
@@ -97,7 +97,7 @@ def test_each_ticket_of_a_coach_party_gets_in_once_although_they_come_among_othe
     expect(not again, f"{len(again)} of the party's {party_size} tickets got in at both gates")
 
 
-@mark.bug("trial-3")
+@mark.fixed("trial-3")
 def test_a_gate_keeps_a_revoked_neighbours_entries_until_its_list_has_them():
     cluster = Cluster(is_proxied=True)
     till, missing, other = cluster.device("till"), *(cluster.gate(name, options=cluster.nearby) for name in ("missing", "other"))
@@ -127,7 +127,7 @@ def test_a_gate_keeps_a_revoked_neighbours_entries_until_its_list_has_them():
     expect(not eventually(lambda: verdict(other, ticket) == "admitted", 3, 1), "a ticket whose entry the servers have admits again")
 
 
-@mark.bug("trial-4")
+@mark.fixed("trial-4")
 def test_a_desk_that_has_heard_of_a_transfer_does_not_refund_that_ticket_with_the_buyers_line():
     cluster = Cluster()
     first, second = (cluster.device("supervisor", name, options=cluster.nearby) for name in ("first", "second"))
@@ -149,7 +149,7 @@ def test_a_desk_that_has_heard_of_a_transfer_does_not_refund_that_ticket_with_th
     expect(paid <= 3 * ENTRY["price"] and said == "admitted", f"the buyer got {paid} for three tickets, and the new holder heard {said}")
 
 
-@mark.bug("trial-5")
+@mark.fixed("trial-5")
 def test_a_spare_gate_heeds_neighbours_whose_role_is_newer_than_its_last_sync():
     cluster = Cluster()
 

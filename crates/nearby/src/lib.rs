@@ -30,7 +30,7 @@ pub mod wire;
 mod writer;
 
 pub use links::{LINKS_MAX, LinkId};
-pub use mesh::{CHANNELS_MAX, Mesh, Output, Setup};
+pub use mesh::{CATCH_UP_INTERVAL, CHANNELS_MAX, Mesh, Output, Setup};
 pub use page::{HINT_BYTES_MAX, Heard, Hint, Papers};
 pub use pages::HELD_BYTES_MAX;
 pub use record::Record;

@@ -69,6 +69,11 @@ impl Papers for Passport {
     }
 }
 
+/// Whether a device's badge proves that its role was made or changed after a topology, which then cannot say what it may do.
+pub(crate) fn has_newer_role(device: &Neighbour, topology: &Topology) -> bool {
+    device.signatory.edition >= topology.next_edition()
+}
+
 /// A pen that has been checked.
 pub(crate) struct Pen {
     pub signed: Bytes,
@@ -82,7 +87,7 @@ pub(crate) struct Page {
     pub is_by_listener: bool,
     pub pen: Arc<Pen>,
     pub signature: [[u8; 32]; 2],
-    /// The device's running time when the page last grew.
+    /// The device's synced time when the page last grew.
     pub grown_at: Duration,
     length: u32,
     /// Compressed, once the page is full.
@@ -113,14 +118,16 @@ impl Hint {
         Some(hints)
     }
 
-    /// Whether a server would take these rows from that device.
+    /// Whether a server would take these rows from that device, as far as a topology tells.
     pub(crate) fn is_allowed(&self, author: &Neighbour, topology: &Topology) -> bool {
         let is_allowed = |(key, _): (String, _)| {
             let is_app_key = key.len() <= KEY_BYTES_MAX && !key::is_system(&key);
             let op = Op::Write { replaces: Vec::new(), value: Bytes::new() };
             let edits = [Edit { scope: author.identity.home, key, op }];
             let editions = (author.signatory.edition, &[][..]);
-            is_app_key && topology.check_group_since(&author.identity, editions, &edits).is_ok()
+            is_app_key
+                && (has_newer_role(author, topology)
+                    || topology.check_group_since(&author.identity, editions, &edits).is_ok())
         };
         !self.rows.is_empty() && (self.entries().all(is_allowed) || fail_point!("hint-outside-role"))
     }

@@ -1,8 +1,8 @@
 //! The pages that a device holds, and finding a topic's hints in them.
 //!
 //! When they take too much room, the author that has most loses its oldest page. So however much a stolen device writes,
-//! no author that has less loses anything. A page also goes a day after it last grew, by the time for which this device has
-//! been running, so no wrong date can keep or drop one.
+//! no author that has less loses anything. A page also goes a day after it last grew, by the device's *synced time*: the time
+//! for which it has been in step with a server. So neither an outage nor a wrong date drops one.
 //!
 //! A page that has gone raises its author's *floor*, and no page at or below that is taken again. Otherwise neighbours that
 //! drop a page at different times would hand it back and forth for ever.
@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::{DeviceId, fail_point};
-use seamline_link::Neighbour;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::page::{Page, Pen};
@@ -28,10 +27,8 @@ const PAGE_COST_BYTES: usize = 1536;
 const HINT_COST_BYTES: usize = 16;
 pub(crate) const PAGES_MAX: usize = HELD_BYTES_MAX / PAGE_COST_BYTES;
 pub(crate) const PAGE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
-/// A lookup reads only so many of each author's pages, the latest, which bounds the time that a forger can make it take.
-const TOPIC_PAGES_MAX: usize = 64;
-/// Likewise, it returns only each author's latest hints.
-const TOPIC_HINTS_MAX: usize = 1024;
+/// How many pages expire in one call, since the caller holds the replica meanwhile.
+const EXPIRY_STEP_PAGES: usize = 32;
 
 pub(crate) struct Pages {
     pages: BTreeMap<PageName, Held>,
@@ -43,6 +40,8 @@ pub(crate) struct Pages {
     last_slot: u32,
     /// Secret, so that nobody can choose topics that share a hash with another.
     hash_seed: u64,
+    /// The latest synced time at which a page had grown that then went for room.
+    crowded_out_at: Option<Duration>,
 }
 
 struct Held {
@@ -72,7 +71,7 @@ pub(crate) enum Taken {
 impl Pages {
     pub fn new(hash_seed: u64) -> Self {
         let (pages, authors, cost_bytes, topics, slots, last_slot) = Default::default();
-        Self { pages, authors, cost_bytes, topics, slots, last_slot, hash_seed }
+        Self { pages, authors, cost_bytes, topics, slots, last_slot, hash_seed, crowded_out_at: None }
     }
 
     pub fn get(&self, name: PageName) -> Option<&Page> {
@@ -87,6 +86,11 @@ impl Pages {
 
     pub fn cost_bytes(&self) -> usize {
         self.cost_bytes
+    }
+
+    /// Whether a page has gone for room that had grown at this synced time, or later.
+    pub fn has_crowded_out_since(&self, synced_time: Duration) -> bool {
+        self.crowded_out_at >= Some(synced_time)
     }
 
     pub fn last_serial(&self, author: DeviceId) -> Option<u64> {
@@ -113,7 +117,7 @@ impl Pages {
         &mut self,
         piece: &Piece,
         pen: Option<Arc<Pen>>,
-        running_time: Duration,
+        synced_time: Duration,
         is_true: impl FnOnce(&Page, &[u8], &[Hint]) -> bool,
     ) -> Taken {
         let name = piece.name;
@@ -146,7 +150,7 @@ impl Pages {
         let held = self.pages.get_mut(&name).expect("the page was there, or has just been put there");
         held.page.set_bytes(&bytes);
         held.page.signature = piece.signature;
-        held.page.grown_at = running_time;
+        held.page.grown_at = synced_time;
         held.cost_bytes += cost_bytes;
         self.topics.extend(hints.iter().map(|hint| (hash(&hint.topic, self.hash_seed), held.slot)));
         self.authors.entry(name.author).or_default().cost_bytes += cost_bytes;
@@ -161,18 +165,12 @@ impl Pages {
         let mut names =
             Vec::from_iter(self.topics.range((hash, 0)..=(hash, u32::MAX)).map(|it| self.slots[&it.1]));
         names.sort_unstable();
-        let mut heard = Vec::new();
-        for names in names.chunk_by(|one, other| one.author == other.author) {
-            let latest_first = names.iter().rev().take(TOPIC_PAGES_MAX).flat_map(|name| {
-                let page = &self.pages[name].page;
-                let hints = hints_of(page).into_iter().rev().filter(|hint| hint.topic == topic);
-                hints.map(|hint| Heard { author: page.pen.author.identity.clone(), hint })
-            });
-            let first = heard.len();
-            heard.extend(latest_first.take(TOPIC_HINTS_MAX));
-            heard[first..].reverse();
-        }
-        heard
+        let of_page = |name| {
+            let page = &self.pages[name].page;
+            let hints = hints_of(page).into_iter().filter(|hint| hint.topic == topic);
+            hints.map(|hint| Heard { author: page.pen.author.identity.clone(), hint })
+        };
+        names.iter().flat_map(of_page).collect()
     }
 
     /// Drops a page for good, with its author's earlier ones.
@@ -184,18 +182,23 @@ impl Pages {
         }
     }
 
-    /// Drops the pages whose day is over.
-    pub fn expire(&mut self, running_time: Duration) {
-        let is_over = |held: &Held| running_time.saturating_sub(held.page.grown_at) >= PAGE_LIFE;
-        let last_over = |&author| self.pages.range(of(author)).take_while(|(_, held)| is_over(held)).last();
-        let floors = Vec::from_iter(self.authors.keys().filter_map(last_over).map(|(&name, _)| name));
-        floors.into_iter().for_each(|name| self.raise_floor(name));
+    /// Drops a few of the pages whose day is over, and that have no hint which `is_needed`. Returns their names.
+    pub fn expire(&mut self, synced_time: Duration, is_needed: impl Fn(&Hint) -> bool) -> Vec<PageName> {
+        let is_over = |page: &Page| {
+            synced_time.saturating_sub(page.grown_at) >= PAGE_LIFE && !hints_of(page).iter().any(&is_needed)
+        };
+        let over = |&author| self.pages.range(of(author)).take_while(|(_, held)| is_over(&held.page));
+        let over = self.authors.keys().flat_map(over).map(|(&name, _)| name);
+        let over = Vec::from_iter(over.take(EXPIRY_STEP_PAGES));
+        over.iter().for_each(|&name| self.raise_floor(name));
+        over
     }
 
-    /// Drops some authors' pages. Those may come again, as after a reinstatement.
-    pub fn keep_authors(&mut self, is_kept: impl Fn(&Neighbour) -> bool) {
-        let unwanted = self.after(None).filter(|(_, page)| !is_kept(&page.pen.author));
-        Vec::from_iter(unwanted.map(|(name, _)| name)).into_iter().for_each(|name| self.remove(name));
+    /// Drops some pages, and returns whether there were any. Those may come again, as after a reinstatement.
+    pub fn retain(&mut self, is_kept: impl Fn(&Page) -> bool) -> bool {
+        let unwanted = Vec::from_iter(self.after(None).filter(|(_, page)| !is_kept(page)).map(|it| it.0));
+        unwanted.iter().for_each(|&name| self.remove(name));
+        !unwanted.is_empty()
     }
 
     fn floor(&self, author: DeviceId) -> Option<u64> {
@@ -219,7 +222,9 @@ impl Pages {
                 holders.max_by_key(|(_, account)| account.cost_bytes)
             };
             let oldest = loser.and_then(|(&author, _)| self.pages.range(of(author)).next());
-            self.raise_floor(*oldest.expect("only pages take room").0);
+            let (&name, held) = oldest.expect("only pages take room");
+            self.crowded_out_at = self.crowded_out_at.max(Some(held.page.grown_at));
+            self.raise_floor(name);
         }
     }
 
@@ -239,7 +244,7 @@ pub(crate) fn of(author: DeviceId) -> RangeInclusive<PageName> {
     PageName { author, serial: 0 }..=PageName { author, serial: u64::MAX }
 }
 
-fn hints_of(page: &Page) -> Vec<Hint> {
+pub(crate) fn hints_of(page: &Page) -> Vec<Hint> {
     Hint::decode_all(&page.channel, &page.bytes()).expect("a page takes only whole hints")
 }
 

@@ -12,7 +12,7 @@ use crate::wire::{PageName, Piece};
 /// One thing to keep. Any first part of a run's records gives a sound state, and a record that is repeated does no harm.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    /// For how long the device has run, in all its runs together.
+    /// For how long the device has been in step with a server, in all its runs together.
     RunningTime(Duration),
     /// A channel that the app has joined.
     Channel(String),
@@ -22,7 +22,7 @@ pub enum Record {
         piece: Piece,
         /// If it begins its page, whose pen that has, and the pen's key.
         pen: Option<Box<(Neighbour, [u8; 32])>>,
-        /// The running time when it came.
+        /// That time when it came.
         at: Duration,
     },
     /// This page has gone for good, with its author's earlier ones.

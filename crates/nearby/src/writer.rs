@@ -47,13 +47,13 @@ impl Writer {
         (channel, is_by_listener): (&str, bool),
         hint: &Hint,
         (pages, papers): (&Pages, &dyn Papers),
-        running_time: Duration,
+        synced_time: Duration,
     ) -> Option<(Piece, Arc<Pen>)> {
         let encoded = codec::encode(&(hint.topic.strip_prefix(channel)?, &hint.rows));
         let pen = self.pen(papers)?;
         let author = self.author;
         let open = self.open.get(channel).filter(|&&(serial, begun_at)| {
-            running_time < begun_at + OPEN_TIME_MAX && self.last_serial - serial < OPEN_PAGES_BEHIND_MAX
+            synced_time < begun_at + OPEN_TIME_MAX && self.last_serial - serial < OPEN_PAGES_BEHIND_MAX
         });
         let open = open.and_then(|&(serial, _)| Some((serial, pages.get(PageName { author, serial })?)));
         let (serial, earlier) = match open {
@@ -62,7 +62,7 @@ impl Writer {
             }
             _ => {
                 self.last_serial = self.last_serial.checked_add(1)?;
-                self.open.insert(channel.to_owned(), (self.last_serial, running_time));
+                self.open.insert(channel.to_owned(), (self.last_serial, synced_time));
                 (self.last_serial, Default::default())
             }
         };

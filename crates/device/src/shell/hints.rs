@@ -20,6 +20,9 @@ use crate::{Error, StorageError, Transaction};
 /// What the names of the memos start with.
 pub(super) const MEMO_PREFIX: &str = "$hint/";
 
+pub(super) const FORGOTTEN_HINTS: &str = "this device has heard more from its neighbours than it can hold, and has dropped the \
+     oldest: until it syncs, it may admit a ticket again, or repeat a neighbour's refund";
+
 /// What an app's calls share with the tasks that talk to the neighbours.
 pub(super) struct Nearby {
     pub neighbourhood: Arc<Neighbourhood>,
@@ -27,6 +30,7 @@ pub(super) struct Nearby {
     /// How many hints this run has drafted. A draft whose transaction failed has no memo.
     pub drafts: AtomicU64,
     pub poke_publisher: Notify,
+    pub new_topology: Notify,
     /// Those that the app has joined in this run. They are kept here too, so that no sale waits for the mesh's lock.
     channels: Mutex<BTreeSet<String>>,
     past_requests: mpsc::Sender<TopicOf>,
@@ -35,12 +39,13 @@ pub(super) struct Nearby {
 
 impl Nearby {
     pub fn new(neighbourhood: Arc<Neighbourhood>, past_requests: mpsc::Sender<TopicOf>) -> Self {
-        let (drafts, poke_publisher, channels) = Default::default();
+        let (drafts, poke_publisher, new_topology, channels) = Default::default();
         Self {
             standing: neighbourhood.standing(),
             neighbourhood,
             drafts,
             poke_publisher,
+            new_topology,
             channels,
             past_requests,
             run: rand::random(),
@@ -54,13 +59,13 @@ impl Nearby {
 
     /// Publishes a hint of this device's, unless the mesh has it already.
     pub fn publish_once(&self, device: DeviceId, hint: &Hint) {
-        self.neighbourhood.call(|mesh, now| {
+        self.neighbourhood.call(|mesh, _| {
             if !mesh
                 .hints(&hint.topic)
                 .iter()
                 .any(|heard| heard.author.device == device && heard.hint == *hint)
             {
-                mesh.publish(now, hint);
+                mesh.publish(hint);
             }
         });
     }

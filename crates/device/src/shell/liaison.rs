@@ -22,6 +22,7 @@ use seamline_platform::task::{JoinSet, yield_now};
 use seamline_platform::timer::{Instant, sleep, sleep_until};
 use tokio::sync::mpsc;
 
+use super::hint_ageing::age_hints;
 use super::hints::{MEMO_PREFIX, Nearby};
 use super::past_hints::{TopicOf, publish_past};
 use super::shared::Shared;
@@ -105,6 +106,7 @@ impl Liaison {
     /// Starts to pass on the device's own hints, and to have the driver poll when the mesh has news.
     pub fn start(&mut self, shared: &Arc<Shared>) -> Arc<Nearby> {
         self.tasks.spawn(publish(shared.clone(), self.nearby.clone()));
+        self.tasks.spawn(age_hints(shared.clone(), self.nearby.clone()));
         if let Some(requests) = self.past_requests.take() {
             self.tasks.spawn(publish_past(shared.clone(), self.nearby.clone(), requests));
         }
@@ -137,10 +139,11 @@ impl Liaison {
         outputs: &mut Vec<Output>,
         now: Moment,
     ) -> Option<Moment> {
-        let Nearby { neighbourhood, standing, .. } = &*self.nearby;
+        let Nearby { neighbourhood, standing, new_topology, .. } = &*self.nearby;
         let topology = Some((replica.topology().next_edition(), replica.topology().revoked.len()));
         if std::mem::replace(&mut self.topology, topology) != topology {
             neighbourhood.call(|mesh, _| mesh.set_topology(replica.topology().clone()));
+            new_topology.notify_one();
             // It may reinstate a device, and only the answer to a check-in lifts a revocation that was made on site.
             self.checked_in = None;
         }

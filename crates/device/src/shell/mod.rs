@@ -11,6 +11,7 @@ mod driver;
 mod files;
 mod former;
 mod held;
+mod hint_ageing;
 mod hints;
 mod index;
 mod liaison;

@@ -8,7 +8,8 @@ use seamline_core::{DeviceId, Moment, Revocation, Topology, codec};
 
 use super::{CHANNELS_MAX, Mesh, may_read};
 use crate::contacts::Source;
-use crate::pages::Taken;
+use crate::page::has_newer_role;
+use crate::pages::{Taken, hints_of};
 use crate::wire::Message;
 use crate::{BadRevocation, HINT_BYTES_MAX, Heard, Hint, Record};
 
@@ -31,24 +32,24 @@ impl Mesh {
     }
 
     /// Signs a hint and passes it on. Its group must be saved. One that is too large or in no channel is left out.
-    pub fn publish(&mut self, now: Moment, hint: &Hint) {
+    pub fn publish(&mut self, hint: &Hint) {
         let is_fit = codec::encoded_len(hint) <= HINT_BYTES_MAX && !self.is_revoked(self.identity.device);
         for channel in self.channels().into_iter().filter(|channel| is_fit && hint.topic.starts_with(channel))
         {
-            self.publish_in(now, channel, hint);
+            self.publish_in(channel, hint);
         }
     }
 
-    fn publish_in(&mut self, now: Moment, channel: String, hint: &Hint) {
+    fn publish_in(&mut self, channel: String, hint: &Hint) {
         let is_listener = self.links.channels.get(&channel).is_some_and(|routes| routes.is_listener);
-        let running_time = self.running_time(now);
+        let synced_time = self.ageing.synced_time;
         let written =
-            self.writer.write((&channel, is_listener), hint, (&self.pages, &*self.papers), running_time);
+            self.writer.write((&channel, is_listener), hint, (&self.pages, &*self.papers), synced_time);
         let Some((piece, pen)) = written else { return };
         // Neighbours would refuse the rest of a page that had a forbidden hint.
         let is_allowed = hint.is_allowed(&pen.author, &self.topology);
         if let Taken::Grown(earlier_length) =
-            self.pages.take(&piece, Some(pen), running_time, |_, _, _| is_allowed)
+            self.pages.take(&piece, Some(pen), synced_time, |_, _, _| is_allowed)
         {
             self.spread(piece.name, earlier_length);
         }
@@ -59,15 +60,16 @@ impl Mesh {
 
     /// The hints that it holds of a topic, its own included: by author, and each author's oldest first.
     pub fn hints(&self, topic: &str) -> Vec<Heard> {
-        let mut hints = Vec::<Heard>::new();
-        for heard in self.pages.hints(topic) {
-            match heard.hint.retracted_rows() {
-                Some(rows) => {
-                    hints.retain(|it| it.author.device != heard.author.device || it.hint.rows != rows)
-                }
-                None => hints.push(heard),
+        let (mut hints, mut retracted) = (self.pages.hints(topic), BTreeSet::new());
+        hints.reverse();
+        hints.retain(|Heard { author, hint }| match hint.retracted_rows() {
+            Some(rows) => {
+                retracted.insert((author.device, rows.to_vec()));
+                false
             }
-        }
+            None => retracted.is_empty() || !retracted.contains(&(author.device, hint.rows.clone())),
+        });
+        hints.reverse();
         hints
             .retain(|heard| heard.author == self.identity || may_read(&self.topology, &self.identity, topic));
         // One may have come by a channel and by its branch.
@@ -101,7 +103,13 @@ impl Mesh {
     /// Takes the cluster's roles and revocations, as the device last heard them from a server.
     pub fn set_topology(&mut self, topology: Topology) {
         self.revocations.doubt_deliveries(&topology.revoked);
-        self.topology = topology;
+        let earlier = std::mem::replace(&mut self.topology, topology.clone());
+        // These were taken on the word of their author's badge.
+        self.retain_pages(|page| {
+            let author = &page.pen.author;
+            !has_newer_role(author, &earlier)
+                || hints_of(page).iter().all(|it| it.is_allowed(author, &topology))
+        });
         self.review_terms();
     }
 

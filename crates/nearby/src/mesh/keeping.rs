@@ -19,8 +19,8 @@ use crate::wire::PageName;
 const UNTAKEN_BYTES_MAX: usize = 2 << 20;
 /// How many pages one step of a snapshot has.
 const SNAPSHOT_STEP_PAGES: usize = 32;
-/// How often pages expire, and the running time is noted.
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(10 * 60);
+/// How long the mesh sleeps if it has nothing to do.
+const IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
 /// Contacts are noted soon after they change, but at ever longer intervals, up to this.
 const CONTACTS_INTERVAL_MAX: Duration = Duration::from_secs(60);
 
@@ -28,9 +28,7 @@ const CONTACTS_INTERVAL_MAX: Duration = Duration::from_secs(60);
 pub(super) struct Keeping {
     untaken: Vec<Record>,
     untaken_bytes: usize,
-    /// For how long the earlier runs ran.
-    earlier_time: Duration,
-    expired_at: Moment,
+    polled_at: Moment,
     contacts_at: Moment,
 }
 
@@ -48,10 +46,10 @@ impl Mesh {
 
     /// One step of a snapshot, and where the next goes on if there is one. The first goes on from none. The mesh may run
     /// between the steps, provided that the records which it makes meanwhile are appended after them.
-    pub fn snapshot(&self, now: Moment, after: Option<PageName>) -> (Vec<Record>, Option<PageName>) {
+    pub fn snapshot(&self, after: Option<PageName>) -> (Vec<Record>, Option<PageName>) {
         let mut records = Vec::new();
         if after.is_none() {
-            records.push(Record::RunningTime(self.running_time(now)));
+            records.push(Record::RunningTime(self.ageing.synced_time));
             records.extend(self.joined.iter().cloned().map(Record::Channel));
             records.extend(self.revocations.lifted().map(|(device, number)| Record::Lifted(device, number)));
             records.extend(self.revocations.in_force().cloned().map(Record::Revoked));
@@ -63,8 +61,12 @@ impl Mesh {
         (records, pages.last().map(|&(name, _)| name))
     }
 
-    pub(super) fn running_time(&self, now: Moment) -> Duration {
-        self.keeping.earlier_time.saturating_add(now.0)
+    /// Drops some pages, also from the file, which has no record for that and so is written afresh.
+    pub(super) fn retain_pages(&mut self, is_kept: impl Fn(&Page) -> bool) {
+        if self.pages.retain(is_kept) {
+            self.keeping.untaken = Vec::new();
+            self.keeping.untaken_bytes = usize::MAX;
+        }
     }
 
     pub(super) fn keep(&mut self, record: Record) {
@@ -85,10 +87,10 @@ impl Mesh {
     pub(super) fn replay(&mut self, records: impl IntoIterator<Item = Record>) {
         for record in records {
             match record {
-                Record::RunningTime(time) => self.keeping.earlier_time = self.keeping.earlier_time.max(time),
+                Record::RunningTime(time) => self.ageing.synced_time = self.ageing.synced_time.max(time),
                 Record::Channel(channel) => drop(self.joined.insert(channel)),
                 Record::Piece { piece, pen, at } => {
-                    self.keeping.earlier_time = self.keeping.earlier_time.max(at);
+                    self.ageing.synced_time = self.ageing.synced_time.max(at);
                     let pen = piece.heading.as_ref().zip(pen).map(|(heading, pen)| {
                         let (author, key) = *pen;
                         let known = self.pages.pen_beside(piece.name, &heading.pen);
@@ -105,17 +107,10 @@ impl Mesh {
             }
         }
         self.contacts.have_changed = false;
-        self.pages.expire(self.keeping.earlier_time);
     }
 
     pub(super) fn do_chores(&mut self, now: Moment) {
-        if self.keeping.expired_at + EXPIRY_INTERVAL <= now {
-            self.keeping.expired_at = now;
-            if self.pages.cost_bytes() > 0 {
-                self.pages.expire(self.running_time(now));
-                self.keep(Record::RunningTime(self.running_time(now)));
-            }
-        }
+        self.keeping.polled_at = now;
         if self.keeping.contacts_at <= now && mem::take(&mut self.contacts.have_changed) {
             self.keeping.contacts_at = now + (now.0 / 4).min(CONTACTS_INTERVAL_MAX);
             self.keep(Record::Contacts(self.contacts.first_hand().collect()));
@@ -123,8 +118,8 @@ impl Mesh {
     }
 
     pub(super) fn chores_at(&self) -> Moment {
-        let expiry_at = self.keeping.expired_at + EXPIRY_INTERVAL;
-        if self.contacts.have_changed { expiry_at.min(self.keeping.contacts_at) } else { expiry_at }
+        let idle_at = self.keeping.polled_at + IDLE_INTERVAL;
+        if self.contacts.have_changed { idle_at.min(self.keeping.contacts_at) } else { idle_at }
     }
 }
 

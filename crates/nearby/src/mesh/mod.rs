@@ -6,6 +6,7 @@
 //!
 //! This file routes time and the neighbours' messages. `calls` has the app's and the server's, and `keeping` the records.
 
+mod ageing;
 mod calls;
 mod channels;
 mod keeping;
@@ -22,9 +23,11 @@ use seamline_core::nearby::Interest;
 use seamline_core::{DeviceId, Identity, Moment, Revocation, Topology, fail_point};
 use seamline_link::Neighbour;
 
+pub use self::ageing::CATCH_UP_INTERVAL;
 use crate::contacts::{Contacts, Source};
 use crate::link::Link;
 use crate::links::{Links, Wants};
+use crate::page::has_newer_role;
 use crate::page::{PAGE_BYTES_FULL, Pen};
 use crate::pages::{Pages, Taken};
 use crate::revocations::Revocations;
@@ -83,6 +86,7 @@ pub struct Mesh {
     /// When the routes must be worked out afresh.
     update_at: Option<Moment>,
     keeping: keeping::Keeping,
+    ageing: ageing::Ageing,
     random: ChaCha20Rng,
     outputs: Vec<Output>,
 }
@@ -109,6 +113,7 @@ impl Mesh {
             wants: Wants::default(),
             update_at: None,
             keeping: keeping::Keeping::default(),
+            ageing: ageing::Ageing::default(),
             random,
             outputs: Vec::new(),
         };
@@ -178,7 +183,7 @@ impl Mesh {
             Message::Stance(stance) => self.on_stance(now, id, stance),
             Message::Ask(channel) => {
                 let pages = self.pages.after(None).filter(|(_, page)| page.channel == channel);
-                let may_read = may_read(&self.topology, &link.neighbour.identity, &channel);
+                let may_read = may_hear(&self.topology, &link.neighbour, &channel);
                 let pages = pages.filter(|(name, _)| may_read || name.author == device);
                 let lengths = pages.map(|(name, page)| (name, page.length())).collect();
                 link.urgent
@@ -190,7 +195,7 @@ impl Mesh {
             Message::Holds(name, length) => link.feed.on_holds(name, length, &self.pages),
             Message::Piece(piece) => {
                 link.feed.on_piece(piece.name, piece.offset + piece.bytes.len() as u32, &self.pages);
-                self.on_piece(now, id, &piece);
+                self.on_piece(id, &piece);
             }
             Message::Ack(_) => {}
         }
@@ -266,7 +271,7 @@ impl Mesh {
 
     fn on_stance(&mut self, now: Moment, id: LinkId, mut stance: Stance) {
         let Some(link) = self.links.open.get_mut(&id) else { return };
-        stance.routes.retain(|(channel, _)| may_read(&self.topology, &link.neighbour.identity, channel));
+        stance.routes.retain(|(channel, _)| may_hear(&self.topology, &link.neighbour, channel));
         if stance.routes.is_empty() {
             stance.interest = Interest::Bystander;
         }
@@ -280,7 +285,7 @@ impl Mesh {
         }
     }
 
-    fn on_piece(&mut self, now: Moment, from: LinkId, piece: &Piece) {
+    fn on_piece(&mut self, from: LinkId, piece: &Piece) {
         let name = piece.name;
         if self.is_revoked(name.author) || self.pages.is_past(name) {
             return;
@@ -293,8 +298,7 @@ impl Mesh {
                 self.trusts(&author).then(|| Arc::new(Pen { signed: heading.pen.clone(), author, key }))
             })
         });
-        let running_time = self.running_time(now);
-        let taken = self.pages.take(piece, pen, running_time, |page, bytes, hints| {
+        let taken = self.pages.take(piece, pen, self.ageing.synced_time, |page, bytes, hints| {
             page.is_signed(name, bytes, piece.signature)
                 && hints.iter().all(|hint| hint.is_allowed(&page.pen.author, &self.topology))
         });
@@ -335,11 +339,6 @@ impl Mesh {
 
     /// Acts on a change of roles, revocations, channels or shapes.
     fn review_terms(&mut self) {
-        // In the dark, a hint is all that a gate has of an entry or a void. So those from before a revocation stay until the
-        // device has that revocation from a server, and with it a list to go by.
-        if !fail_point!("revoked-hints-kept") {
-            self.pages.keep_authors(|author| is_trusted(&self.topology, &Revocations::default(), author));
-        }
         let is_barred = self.is_revoked(self.identity.device);
         let unwanted = self.links.open.iter().filter(|(_, link)| is_barred || !self.trusts(&link.neighbour));
         for (id, device) in Vec::from_iter(unwanted.map(|(&id, link)| (id, link.device()))) {
@@ -348,7 +347,7 @@ impl Mesh {
         for link in self.links.open.values_mut() {
             let routes = link.theirs.iter_mut().map(|stance| &mut stance.routes);
             routes.for_each(|all| {
-                all.retain(|(channel, _)| may_read(&self.topology, &link.neighbour.identity, channel))
+                all.retain(|(channel, _)| may_hear(&self.topology, &link.neighbour, channel))
             });
         }
         self.review_channels();
@@ -382,6 +381,11 @@ fn is_trusted(topology: &Topology, revocations: &Revocations, neighbour: &Neighb
     !topology.revoked.contains(&device)
         && !revocations.has(device)
         && neighbour.signatory.is_believed(&topology.distrust)
+}
+
+/// A neighbour whose role is news to this device knows better what it may read.
+fn may_hear(topology: &Topology, neighbour: &Neighbour, channel: &str) -> bool {
+    may_read(topology, &neighbour.identity, channel) || has_newer_role(neighbour, topology)
 }
 
 fn may_read(topology: &Topology, identity: &Identity, channel: &str) -> bool {

@@ -118,7 +118,7 @@ impl RecordFile {
         let mut after = None;
         loop {
             let records;
-            (records, after) = lock(&neighbourhood.mesh).snapshot(neighbourhood.now(), after);
+            (records, after) = lock(&neighbourhood.mesh).snapshot(after);
             self.append(file, &records)?;
             if after.is_none() {
                 return file.sync_data();

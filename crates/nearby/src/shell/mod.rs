@@ -31,7 +31,7 @@ use tokio::sync::{Notify, watch};
 
 use self::file::RecordFile;
 pub use self::file::read_records;
-use crate::{Heard, Mesh, Setup};
+use crate::{Heard, Hint, Mesh, Setup};
 
 /// Records are gathered for this long. A kill loses no more, and neighbours have that.
 const WRITE_DELAY: Duration = Duration::from_millis(200);
@@ -87,6 +87,8 @@ pub struct Standing {
     pub revocations: Vec<Revocation>,
     /// As [`Mesh::check_in`].
     pub check_in: CheckIn,
+    /// As [`Mesh::has_forgotten`].
+    pub has_forgotten: bool,
 }
 
 impl Neighbourhood {
@@ -114,9 +116,8 @@ impl Neighbourhood {
         });
         neighbourhood.poke_keeper.notify_one();
         let mut tasks = JoinSet::new();
-        match address {
-            Some(address) => neighbourhood.take_calls(address, doorway, passport, &mut tasks)?,
-            None => _ = tasks.spawn(neighbourhood.clone().age_alone()),
+        if let Some(address) = address {
+            neighbourhood.take_calls(address, doorway, passport, &mut tasks)?;
         }
         tasks.spawn(neighbourhood.clone().keep_records());
         Ok((neighbourhood, tasks))
@@ -165,6 +166,13 @@ impl Neighbourhood {
         self.announce(&mesh);
         self.poke_driver.notify_one();
         result
+    }
+
+    /// As [`Mesh::caught_up`].
+    pub fn caught_up(&self, topology: &Topology, lacks: impl Fn(&Hint) -> bool) -> bool {
+        let has_more = self.call(|mesh, now| mesh.caught_up(now, topology, lacks));
+        self.poke_keeper.notify_one();
+        has_more
     }
 
     /// As [`Mesh::hints`].
@@ -234,15 +242,6 @@ impl Neighbourhood {
         self.runtime.spawn(async { spawn_blocking(work).await? }).await?
     }
 
-    /// Lets hints expire in a mesh that has no driver. The calls that it asks for are not made.
-    async fn age_alone(self: Arc<Self>) {
-        loop {
-            sleep(SYNC_INTERVAL).await;
-            self.call(Mesh::poll);
-            self.poke_keeper.notify_one();
-        }
-    }
-
     /// Two things are synced at once: a revocation, and the addresses of a run's first neighbours. If a whole site lost those
     /// in one power cut, nobody could say them again.
     ///
@@ -281,6 +280,7 @@ fn standing_of(mesh: &Mesh) -> Standing {
         revoked: mesh.revoked().collect(),
         revocations: mesh.revocations().cloned().collect(),
         check_in: mesh.check_in(),
+        has_forgotten: mesh.has_forgotten(),
     }
 }
 

@@ -42,7 +42,6 @@ fn open(device: u64, records: Vec<Record>) -> Mesh {
     mesh.set_watched(vec![CHANNEL.into()]);
     mesh.set_addresses(vec![([127, 0, 0, 1], device as u16).into()]);
     mesh.publish(
-        Moment::default(),
         &Hint { topic: TOPIC.into(), rows: vec![("scan".into(), Bytes::from_static(b"in"))] },
     );
     mesh
@@ -96,7 +95,7 @@ fn converse(mut mesh: Mesh, messages: Vec<(u8, Message)>) {
         );
     }
     mesh.hints(TOPIC);
-    mesh.snapshot(now, None);
+    mesh.snapshot(None);
     mesh.poll(now + Duration::from_secs(2 * 24 * 60 * 60));
 }
 

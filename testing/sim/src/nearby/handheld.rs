@@ -103,16 +103,15 @@ impl Handheld {
         mesh.set_watched(Vec::from_iter((self.job == Job::Gate).then(|| "gate/friday/".to_owned())));
         for hint in &self.memos {
             if mesh.hints(&hint.topic).is_empty() {
-                mesh.publish(Moment::default(), hint);
+                mesh.publish(hint);
             }
         }
         self.mesh = Some(mesh);
         self.started_at = now;
     }
 
-    pub fn publish(&mut self, now: Duration, hint: &Hint) {
-        let now = self.moment(now);
-        self.mesh.as_mut().expect("only a running device writes").publish(now, hint);
+    pub fn publish(&mut self, hint: &Hint) {
+        self.mesh.as_mut().expect("only a running device writes").publish(hint);
         self.memos.push(hint.clone());
     }
 
@@ -121,17 +120,16 @@ impl Handheld {
     }
 
     /// Brings the file up to the mesh, by a snapshot if it must or if `is_afresh`.
-    pub fn write(&mut self, now: Duration, is_afresh: bool) {
-        let now = self.moment(now);
+    pub fn write(&mut self, is_afresh: bool) {
         let Some(mesh) = &mut self.mesh else { return };
         if let Some(records) = mesh.take_records().filter(|_| !is_afresh) {
             return self.file.extend(records);
         }
         let mut after;
-        (self.file, after) = mesh.snapshot(now, None);
+        (self.file, after) = mesh.snapshot(None);
         while after.is_some() {
             let records;
-            (records, after) = mesh.snapshot(now, after);
+            (records, after) = mesh.snapshot(after);
             self.file.extend(records);
         }
         self.synced_records = self.file.len();
@@ -139,8 +137,8 @@ impl Handheld {
     }
 
     /// Ends its run, and keeps this share of the records that were not synced.
-    pub fn stop(&mut self, now: Duration, kept_share: f64) {
-        self.write(now, false);
+    pub fn stop(&mut self, kept_share: f64) {
+        self.write(false);
         let unsynced = self.file.len() - self.synced_records;
         self.file.truncate(self.synced_records + (unsynced as f64 * kept_share) as usize);
         self.mesh = None;

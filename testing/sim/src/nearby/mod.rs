@@ -55,7 +55,7 @@ fn tell(seed: u64) -> Verdict<Site> {
     layout.impose(&mut site);
     if site.random.random() { site.introduce_by_server() } else { site.introduce_by_multicast() }?;
     site.run_for(Duration::from_secs(5))?;
-    site.all().for_each(|device| site.handhelds[device].write(site.now, true));
+    site.all().for_each(|device| site.handhelds[device].write(true));
 
     let mut hints = Vec::new();
     for _ in 0..300 {
@@ -99,7 +99,7 @@ fn strike(site: &mut Site, layout: &mut Layout) -> Verdict {
         4..=5 => drop(layout.away.insert(device)),
         6 => layout.side = site.all().filter(|_| site.random.random()).collect(),
         7 => layout.side.clear(),
-        _ => site.handhelds[device].write(site.now, true),
+        _ => site.handhelds[device].write(true),
     }
     layout.impose(site);
     Ok(())

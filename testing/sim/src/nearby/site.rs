@@ -133,7 +133,7 @@ impl Site {
 
     /// A kill closes the device's links. A power cut leaves them silent, and loses some of what was not synced.
     pub fn stop(&mut self, device: usize, is_power_cut: bool) {
-        self.handhelds[device].stop(self.now, if is_power_cut { self.random.random() } else { 1.0 });
+        self.handhelds[device].stop(if is_power_cut { self.random.random() } else { 1.0 });
         self.calls.retain(|end| end.0 != device);
         self.events.retain(
             |_, event| !matches!(event, Event::Ring(end, _) | Event::Deliver(end) if end.0 == device),
@@ -159,7 +159,7 @@ impl Site {
         let key =
             format!("{slot}/{scan:016x}~{:07x}{}", stamp >> 36, self.handhelds[device].identity.device.tag());
         let hint = Hint { topic, rows: vec![(key, self.random.random::<[u8; 16]>().to_vec().into())] };
-        self.handhelds[device].publish(self.now, &hint);
+        self.handhelds[device].publish(&hint);
         self.call(device, |_, _| {}).map(|()| hint)
     }
 

@@ -46,6 +46,23 @@ fn is_revoked_at(site: &Site, device: usize, revoked: DeviceId) -> bool {
     site.handhelds[device].mesh.as_ref().is_some_and(|mesh| mesh.revoked().any(|other| other == revoked))
 }
 
+/// Every running device has all that its server has. That may lack the hinted rows.
+fn catch_up(site: &mut Site, are_rows_lacking: bool) -> Verdict {
+    site.all().try_for_each(|device| {
+        let topology = site.handhelds[device].topology.clone();
+        site.call(device, |mesh, now| while mesh.caught_up(now, &topology, |_| are_rows_lacking) {})
+    })
+}
+
+#[cfg(test)]
+fn stay_synced(site: &mut Site, hours: u64, are_rows_lacking: bool) -> Verdict {
+    let interval = seamline_nearby::CATCH_UP_INTERVAL;
+    (0..hours * 3600 / interval.as_secs()).try_for_each(|_| {
+        site.run_for(interval)?;
+        catch_up(site, are_rows_lacking)
+    })
+}
+
 /// Each gate has all the neighbours that it wants on its own side, so nothing but the tree tells it of the other side.
 #[cfg_attr(test, test)]
 pub(crate) fn two_entrances_hear_each_other_through_a_row_of_tills() -> Verdict {
@@ -138,7 +155,7 @@ pub(crate) fn a_flood_neither_evicts_nor_delays_honest_hints() -> Verdict {
         for flood in 0..8 {
             let rows = vec![(template.rows[0].0.clone(), Bytes::from(vec![0; FLOOD_HINT_BYTES]))];
             let hint = Hint { topic: format!("gate/friday/north/friday/{round}/{flood}/"), rows };
-            site.call(0, |mesh, now| mesh.publish(now, &hint))?;
+            site.call(0, |mesh, _| mesh.publish(&hint))?;
         }
         honest.push(site.write(1)?);
         site.await_everywhere(&honest[round..], ms(200))?;
@@ -172,6 +189,12 @@ pub(crate) fn a_revocation_reaches_every_role_and_drops_its_devices_hints_for_go
         let topology = site.handhelds[device].topology.clone();
         site.call(device, |mesh, _| mesh.set_topology(topology))?;
     }
+    site.stop(2, false);
+    site.start(2)?;
+    Rule::Hints.require((1..4).all(|gate| site.handhelds[gate].has(&hints[0])), || {
+        "a gate has forgotten an entry, before its list has come".into()
+    })?;
+    catch_up(&mut site, false)?;
     site.stop(1, false);
     site.start(1)?;
     site.run_for(ms(500))?;
@@ -205,25 +228,38 @@ pub(crate) fn a_thief_can_neither_forge_a_revocation_nor_replay_one_that_was_lif
 
 /// One gate is off for half a day, so its copy outlasts the others'.
 #[test]
-fn a_hint_goes_after_a_day_and_no_neighbour_brings_it_back() -> Verdict {
-    let hours = |count: u64| ms(count * 3_600_000);
+fn a_hint_goes_after_a_synced_day_and_no_neighbour_brings_it_back() -> Verdict {
     let mut site = settled(&[(Job::Gate, 3)], |_| {})?;
     let hints = [site.write(0)?];
     site.await_everywhere(&hints, ms(500))?;
     site.stop(2, false);
-    site.run_for(hours(12))?;
+    stay_synced(&mut site, 12, false)?;
     site.start(2)?;
-    site.run_for(hours(11))?;
+    stay_synced(&mut site, 11, false)?;
     site.await_everywhere(&hints, ms(0))?;
-    site.run_for(hours(2))?;
+    stay_synced(&mut site, 2, false)?;
     site.stop(1, false);
     site.start(1)?;
     let holders =
         |site: &Site| Vec::from_iter(site.all().filter(|&gate| site.handhelds[gate].has(&hints[0])));
-    site.run_for(hours(1))?;
+    stay_synced(&mut site, 1, false)?;
     assert_eq!(holders(&site), [2]);
-    site.run_for(hours(11))?;
+    stay_synced(&mut site, 11, false)?;
     assert_eq!(holders(&site), [0; 0]);
     let fresh = [site.write(0)?];
     site.await_everywhere(&fresh, ms(500)).map(drop)
+}
+
+#[test]
+fn a_hint_stays_through_an_outage_and_while_the_list_lacks_its_row() -> Verdict {
+    let mut site = settled(&[(Job::Gate, 2)], |_| {})?;
+    let hints = [site.write(0)?];
+    site.run_for(ms(30 * 3_600_000))?;
+    stay_synced(&mut site, 1, false)?;
+    site.await_everywhere(&hints, ms(0))?;
+    stay_synced(&mut site, 25, true)?;
+    site.await_everywhere(&hints, ms(0))?;
+    catch_up(&mut site, false)?;
+    assert!(!site.handhelds.iter().any(|it| it.has(&hints[0])));
+    Ok(())
 }
