@@ -25,6 +25,15 @@ const NEWS_TIME: Duration = Duration::from_millis(500);
 /// How many of a sale's admissions an ending takes note of.
 const ENTRIES_SEEN_MAX: usize = 256;
 
+/// Whose tickets a request is about. That decides what a neighbour's transfer means to it, since no hint has the new line.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Whose {
+    /// Those that some lines still have. What was transferred has left them.
+    Lines,
+    /// Those at some places, whoever holds them. An ending there reaches the new holder's line too.
+    Places,
+}
+
 /// An order that [`crate::Till::open`] has found.
 #[derive(Debug)]
 pub struct OpenOrder {
@@ -106,28 +115,26 @@ impl OpenOrder {
     }
 
     /// The order with all that the device has been shown of it, for a transaction that ends some of its places.
-    pub(crate) fn read_to_change(&self, view: &View<'_>) -> Result<Order, Error> {
-        self.read_with_hints(view, false)
-    }
-
-    /// The same for a transfer, which must not pass on what a neighbour has passed on already.
-    pub(crate) fn read_to_transfer(&self, view: &View<'_>) -> Result<Order, Error> {
-        self.read_with_hints(view, true)
-    }
-
-    fn read_with_hints(&self, view: &View<'_>, do_transfers_count: bool) -> Result<Order, Error> {
+    pub(crate) fn read_to_change(&self, view: &View<'_>, whose: Whose) -> Result<Order, Error> {
         let entries = self.later.added_to(self.entries(view)?);
         let entries = crate::memory::with_endings(view, &Book::Orders.shape(&self.sale), entries)?;
         let mut order = self.order_in(&entries)?;
         let first_valid = order.valid_lines().next().map(|line| line.id.clone());
         let mut hinted = hinted_endings(&self.device, &order.sale, &order.gate_lists());
         hinted.retain(|hint| entries.binary_search_by(|entry| entry.key.cmp(&hint.key)).is_err());
-        end_as_hinted(&mut order, &hinted, do_transfers_count);
+        end_as_hinted(&mut order, &hinted, whose == Whose::Lines);
         // It need not be refunded in full: no hint brings the line that an upgrade or a transfer added.
         match first_valid.filter(|_| order.valid_lines().next().is_none()) {
             Some(line) => Err(Error::LineEnded(line)),
             None => Ok(order),
         }
+    }
+
+    /// The same for an upgrade. If that names nothing, it takes the first valid line, which is a new holder's only if the
+    /// buyer has kept nothing.
+    pub(crate) fn read_to_upgrade(&self, view: &View<'_>, named: Option<Whose>) -> Result<Order, Error> {
+        let read = |whose| self.read_to_change(view, whose);
+        named.map_or_else(|| read(Whose::Lines).or_else(|_| read(Whose::Places)), read)
     }
 
     /// Who has come in on each of the order's gate lists, as far as the view, the neighbours or a prompt server can tell.

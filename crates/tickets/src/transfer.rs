@@ -6,7 +6,7 @@ use crate::books::hints::tell_gates;
 use crate::books::write::{Writer, stamp};
 use crate::code::check_signer;
 use crate::dates::date_of_row;
-use crate::open::valid_places;
+use crate::open::{Whose, valid_places};
 use crate::till::{check_customer, check_line_unused};
 use crate::{Customer, Error, Line, Name, OpenOrder, Order, Purchase, Receipt, Till};
 
@@ -42,7 +42,7 @@ impl Till {
     ) -> Result<Receipt, Error> {
         check_customer(&transfer.to)?;
         // It must not void a code that it cannot replace. The transaction reports any other fault.
-        if let Ok(order) = self.device.peek(|view| order.read_to_transfer(view))
+        if let Ok(order) = self.device.peek(|view| order.read_to_change(view, Whose::Lines))
             && let Ok((line, places)) = transfer.chosen(&order)
             && let Err(error @ Error::MayNotSell(..)) =
                 check_signer(&self.device, &order.sale, &order.gate, &[line.part(&places)])
@@ -55,7 +55,7 @@ impl Till {
         let commit = self.device.transact(|transaction| {
             let date_ms =
                 date_of_row(transaction, order.sale(), &order.entries(transaction)?)?.max(erased_ms);
-            let order = order.read_to_transfer(transaction)?;
+            let order = order.read_to_change(transaction, Whose::Lines)?;
             check_line_unused(&order, transfer.new_line.as_ref())?;
             if order.transfers.len() >= TRANSFERS_MAX {
                 return Err(Error::TooManyTransfers);

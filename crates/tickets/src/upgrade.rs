@@ -7,7 +7,7 @@ use seamline_core::Units;
 use seamline_core::rights::Want;
 use seamline_device::Device;
 
-use crate::open::valid_places;
+use crate::open::{Whose, valid_places};
 use crate::payments::{Paying, PriceNote, check_format};
 use crate::{Error, GateList, Line, Money, Name, Offer, Order, Purchase, Tender, Upgrade};
 
@@ -37,6 +37,11 @@ impl Upgrade {
         self.check_people(old, &places)?;
         self.check_days(old, &order.gate, asked)?;
         Ok((old, places))
+    }
+
+    /// None if it names neither a line nor places.
+    pub(crate) fn whose(&self) -> Option<Whose> {
+        self.line.as_ref().map(|_| Whose::Lines).or(self.places.as_ref().map(|_| Whose::Places))
     }
 
     fn check_people(&self, old: &Line<Purchase>, places: &Units) -> Result<(), Error> {
