@@ -17,7 +17,7 @@ def force(cluster: Cluster, scope: str) -> None:
     until(lambda: scope in cluster.leaders(1, 2, 3) and scope in cluster.leaders(4, 5))
 
 
-@mark.bug("units-5")
+@mark.fixed("units-5")
 def test_a_restore_freezes_no_unit_that_it_has_withdrawn() -> None:
     cluster = Cluster(is_proxied=True, spares=[1, 2], tour=[3, 4, 5], north=[3, 4, 5])
     near, far = cluster.device("operator", "near"), cluster.device("operator", "far")

@@ -7,7 +7,8 @@
 //! A decision that fails this would oversell or lose stock on every host, so the leader stops before proposing it.
 //! But only a bug may stop a leader, since the next one would meet the same rows. Rows that were already wrong, as
 //! after two voters lost their disks at once, are no bug of this decision's. So a failure is first checked against
-//! the item's full books as they stood before.
+//! the item's full books as they stood before. A decision that rebuilds an item is checked by its result alone, and that
+//! only raises an alarm.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -42,20 +43,26 @@ impl Draft<'_> {
     /// Checks an item as the decision leaves it.
     pub(super) fn check_balance(&mut self, name: &str, opening: &Item, closing: &Item) {
         let lent_units = self.balances.lent_units.remove(name).unwrap_or(0);
+        if self.balances.is_waived && !adds_up(closing) {
+            self.raise_alarm(name);
+        }
         let is_conserved = units_on_loans(closing) == units_on_loans(opening) + lent_units;
         let is_disjoint = are_disjoint(places(closing, &moved_units(opening, closing)));
         if (is_conserved && is_disjoint) || self.balances.is_waived || !are_disjoint(all_places(opening)) {
             return;
         }
         if !self.before_this_decision(|draft| draft.is_whole(name, opening)) {
-            tracing::error!(scope = %self.scope(), item = name, "alarm: this item's books do not add up");
-            return;
+            return self.raise_alarm(name);
         }
         invariant!(
             is_conserved,
             "a decision conserves units: {opening:?} lent {lent_units} and became {closing:?}"
         );
         invariant!(is_disjoint, "a decision puts no unit in two places: {opening:?} became {closing:?}");
+    }
+
+    fn raise_alarm(&self, name: &str) {
+        tracing::error!(scope = %self.scope(), item = name, "alarm: this item's books do not add up");
     }
 
     /// Whether each of an item's units is in exactly one place. It reads every loan.
@@ -79,6 +86,15 @@ impl Draft<'_> {
             && are_disjoint(ranges)
             && (!item.seated || self.seat_map(name).is_some())
     }
+}
+
+/// Whether what a seam itself has of an item is in its stock, once. That holds even if loans overlap, as after a force.
+fn adds_up(item: &Item) -> bool {
+    let with_seam = [&item.free, &item.frozen, &item.withheld];
+    let is_within_stock =
+        with_seam.iter().map(|units| u128::from(units.len())).sum::<u128>() <= item.stock.into();
+    is_within_stock
+        && are_disjoint(with_seam.into_iter().chain([&item.withdrawn]).flat_map(Units::ranges).collect())
 }
 
 /// How many units an item's row leaves for its loans to account for.
@@ -174,6 +190,21 @@ mod tests {
             draft.item_mut("beer").free = (1..10).into();
             draft.item_mut("beer").frozen = (9..10).into();
         }]);
+    }
+
+    #[test]
+    fn parts_that_overlap_or_exceed_the_stock_do_not_add_up() {
+        let item = |frozen: Range<u64>, stock| Item {
+            stock,
+            free: (0..5).into(),
+            frozen: frozen.into(),
+            withdrawn: (8..10).into(),
+            ..Item::default()
+        };
+        assert!(adds_up(&item(5..8, 8)));
+        assert!(!adds_up(&item(6..9, 8)), "frozen and withdrawn");
+        assert!(!adds_up(&item(4..7, 8)), "frozen and free");
+        assert!(!adds_up(&item(5..8, 7)));
     }
 
     #[test]
