@@ -32,7 +32,7 @@ def test_a_site_that_gets_its_restored_files_after_the_first_look_at_the_recover
     expect(has_leader, "every server serves on its restored data, and south's seam has no leader")
 
 
-@mark.bug("oncall-5")
+@mark.fixed("oncall-5")
 def test_up_does_not_found_a_cluster_again_that_init_made():
     cluster = Cluster()
     cluster.kill()

@@ -144,7 +144,7 @@ impl Troupe {
 impl Cast {
     async fn set(directory: &Path, pause: Duration) -> Result<Self> {
         let cluster = ClusterDirectory(directory);
-        cluster.create(&local_config(SERVER_COUNT, &[SITE.parse()?])?)?;
+        crate::up::create(directory, &local_config(SERVER_COUNT, &[SITE.parse()?])?)?;
         let topology = cluster.topology()?;
         let servers = topology.servers.keys().map(|&id| Ok((id, Process::start(directory, id)?)));
         let mut servers: BTreeMap<_, _> = servers.collect::<Result<_>>()?;
