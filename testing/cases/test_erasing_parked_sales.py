@@ -13,7 +13,7 @@ from pytest import mark
 SLOWLY = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=clone3", "-e", "inject=clone3:delay_exit=10000"]
 
 
-@mark.bug("oncall-7")
+@mark.fixed("oncall-7")
 @mark.needs("strace")
 def test_an_erased_buyer_leaves_restored_servers_that_do_not_host_the_site_of_the_parked_sale():
     cluster, till = three_regions()

@@ -117,7 +117,7 @@ def test_a_revoked_tills_parked_sale_stands_and_its_later_one_waits_in_quarantin
     expect(eventually(lambda: cluster.confirmed() == {parked["sale"], later["sale"]}, 120, 1), "the accepted sale is missing")
 
 
-@mark.bug("parked-and-erased", race=True)
+@mark.fixed("parked-and-erased", race=True)
 def test_an_erased_buyer_leaves_the_files_of_servers_that_were_restored_with_the_sale_parked() -> None:
     cluster, till = three_regions()
     name = secrets.token_hex(16)

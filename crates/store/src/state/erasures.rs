@@ -98,6 +98,12 @@ impl State {
         Ok(())
     }
 
+    /// Asks for the files to be rewritten once more, if that was ever asked.
+    pub fn reclaim_again(&mut self) -> Result<()> {
+        let Some(request) = self.store.get(layout::RECLAIM)? else { return Ok(()) };
+        self.store.write(Changes::from_iter([(layout::RECLAIM.into(), Some([&request[..], &[0]].concat()))]))
+    }
+
     /// Asks for the files to be rewritten once more, when the floor has passed an erasure. Any server's may have the erased
     /// value in a stored tail of the log, or in a scope that it has dropped. Returns whether that time is now.
     pub fn reclaim_below(&mut self, floor: &Frontier, tally: i64) -> Result<bool> {
