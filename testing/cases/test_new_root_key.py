@@ -1,6 +1,5 @@
 """What a restore under a new root key keeps of the old directory and the old cluster."""
 
-import re
 from pathlib import Path
 
 from cases.rig import CONTROL, ENTRY, NEW, Cluster, expect, run
@@ -8,16 +7,15 @@ from pytest import mark
 
 
 def replace_the_root(cluster: Cluster, backup: str, config: str = "founding.toml") -> None:
-    """Follows "When a key leaks" in docs/operators.md. If the command asks for the old directory, it gets that."""
+    """Follows "When a key leaks" in docs/operators.md."""
     old, cluster.folder = cluster.folder, Path("fresh").resolve()
     run(NEW, "init", cluster.folder, "--config", config).must()
-    rehearsal = cluster.command("restore", backup, "--into", "rehearsal", "--accept-another-cluster")
-    asked = [] if rehearsal.worked else [flag for flag in re.findall(r"--[a-z-]+", rehearsal.said) if "accept" not in flag][:1]
-    cluster.restore(backup, "--accept-another-cluster", *asked, *[str(old)] * len(asked))
+    assert "--old-cluster" in cluster.command("restore", backup, "--into", "rehearsal", "--accept-another-cluster").said
+    cluster.restore(backup, "--accept-another-cluster", "--old-cluster", old)
     cluster.recovery("--accept-losing-edits")
 
 
-@mark.bug("oncall-2")
+@mark.fixed("oncall-2")
 def test_a_buyer_stays_erased_after_a_restore_under_a_new_root_key():
     cluster = Cluster()
     till = cluster.device("till")
@@ -33,7 +31,7 @@ def test_a_buyer_stays_erased_after_a_restore_under_a_new_root_key():
     expect("Lovelace" not in str(cluster.export()), "the erased buyer is back, although the old directory had recorded the erasure")
 
 
-@mark.bug("oncall-2")
+@mark.fixed("oncall-2")
 def test_a_stolen_till_stays_revoked_after_a_restore_under_a_new_root_key():
     cluster = Cluster()
     stolen = cluster.device("till", "stolen").sync().offline()
@@ -48,7 +46,7 @@ def test_a_stolen_till_stays_revoked_after_a_restore_under_a_new_root_key():
     expect(cluster.gate().scan(forged) != "admitted", "a gate admits the tickets of a till that was revoked")
 
 
-@mark.bug("oncall-6")
+@mark.fixed("oncall-6")
 def test_a_narrow_role_stays_narrow_after_a_restore_under_a_new_root_key():
     cluster = Cluster()
     cluster.kill()

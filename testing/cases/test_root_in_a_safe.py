@@ -166,10 +166,11 @@ def test_sold_tickets_still_admit_after_the_root_key_is_replaced() -> None:
     assert result(by_the_thief) == "confirmed"
 
     def restore(backup: str, root: str) -> Device:
+        old = ["--old-cluster", cluster.folder] if root else []
         if root:
             cluster.folder = Path(root).resolve()
             run(NEW, "init", root, "--config", "founding.toml").must()
-        cluster.restore(backup, "--accept-another-cluster")
+        cluster.restore(backup, "--accept-another-cluster", *old)
         cluster.recovery("--accept-losing-edits")
         cluster.must("cluster", "revoke", rogue.id)
         return cluster.gate(f"gate-{root}")

@@ -78,7 +78,7 @@ async fn a_backup_of_another_format_or_cluster_restores_nothing() {
             .await;
         assert_eq!(fs::read_dir(cluster.path("restored")).unwrap().count(), 0);
     }
-    let rescue = "backup.bin --cluster . --into restored --accept-another-cluster";
+    let rescue = "backup.bin --cluster . --into restored --accept-another-cluster --accept-losing-records";
     output_of(&mut other.command("restore", rescue)).await;
 }
 
@@ -198,7 +198,7 @@ async fn a_backup_that_is_rescued_under_another_authority_serves_and_can_be_rest
     )
     .unwrap();
 
-    let rescue = "backup.bin --cluster . --into rescued --accept-another-cluster";
+    let rescue = "backup.bin --cluster . --into rescued --accept-another-cluster --accept-losing-records";
     output_of(&mut other.command("restore", rescue)).await;
     (1..=3).for_each(|server| fs::remove_dir_all(other.path(&format!("data-{server}"))).unwrap());
     let own = (1..=3).flat_map(|server| [format!("server-{server}.pem"), format!("data-{server}")]);

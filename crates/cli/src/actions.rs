@@ -106,6 +106,12 @@ pub struct Restore {
     /// Allow the backup of a cluster with another authority.pem, as when its own is lost. None of its devices can connect
     #[arg(long)]
     accept_another_cluster: bool,
+    /// That other cluster's directory, for its erasures, revocations and roles since the backup. It is only read
+    #[arg(long, value_name = "DIR", requires = "accept_another_cluster")]
+    old_cluster: Option<PathBuf>,
+    /// Do without that directory, although erased buyers and revoked devices may then come back
+    #[arg(long, requires = "accept_another_cluster", conflicts_with = "old_cluster")]
+    accept_losing_records: bool,
     /// Refused, with word of what to do instead
     #[arg(long, hide = true)]
     go_back: bool,
@@ -114,7 +120,7 @@ pub struct Restore {
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore(it: Restore) -> Result<()> {
     ensure!(!it.go_back, NO_GOING_BACK);
-    let options = options!(restore from it: files cluster into config accept_one_disk accept_another_cluster);
+    let options = options!(restore from it: files cluster into config accept_one_disk accept_another_cluster old_cluster accept_losing_records);
     restore::run(options, &Terminal).await
 }
 

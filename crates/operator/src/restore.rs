@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use seamline_core::rights::Enrolment;
-use seamline_core::{DeviceId, Distrust, Incarnation, Permissions, Topology};
+use seamline_core::{DeviceId, Distrust, Incarnation, Permissions, Role, Topology};
 use seamline_link::Authority;
 use seamline_output::Readers;
 use seamline_server::shell::{Scratch, Secrets, reserve};
@@ -50,6 +50,10 @@ pub struct Options {
     pub accept_one_disk: bool,
     /// Allow the backup of a cluster with another authority.
     pub accept_another_cluster: bool,
+    /// That other cluster's directory.
+    pub old_cluster: Option<PathBuf>,
+    /// Do without that directory, and so without the erasures and revocations since the backup.
+    pub accept_losing_records: bool,
 }
 
 /// Makes the new directory, with data for each server. If it fails or is stopped, it leaves that empty.
@@ -68,34 +72,36 @@ pub async fn run(options: Options, reporter: &'static dyn Reporter) -> Result<()
     outcome.inspect_err(|_| empty(&into))
 }
 
-fn make(
-    Options { files, cluster, into, config, accept_one_disk, accept_another_cluster }: Options,
-    reporter: &dyn Reporter,
-) -> Result<()> {
+fn make(options: Options, reporter: &dyn Reporter) -> Result<()> {
+    let Options { files, cluster, into, config, accept_one_disk, old_cluster, .. } = &options;
     ensure!(!files.is_empty(), "name a backup");
-    let (old, new) = (ClusterDirectory(&cluster), ClusterDirectory(&into));
+    let (keys, new) = (ClusterDirectory(cluster), ClusterDirectory(into));
+    let old = ClusterDirectory(old_cluster.as_ref().unwrap_or(cluster));
     let (authority, mut config) =
-        (old.authority()?, Config::read(&config.unwrap_or_else(|| old.config_path()))?);
+        (keys.authority()?, Config::read(config.as_ref().unwrap_or(&keys.config_path()))?);
     let last = read_if_there(&old.config_path()).context(UNREADABLE_ORDERS)?;
     // A restore is no time for the monitors to be locked out.
-    let has_secrets = old.password_path().try_exists()? || old.monitor_token_path().try_exists()?;
-    let secrets = if has_secrets { old.secrets()? } else { Secrets::generate() };
+    let has_secrets = keys.password_path().try_exists()? || keys.monitor_token_path().try_exists()?;
+    let secrets = if has_secrets { keys.secrets()? } else { Secrets::generate() };
 
-    let scratch = TempDir::new_in(&into)?;
+    let scratch = TempDir::new_in(into)?;
     let bar = Bar::new(reporter);
     let show = |stage, done, all| bar.show(name_of(stage), done, all);
-    let mut loaded = Scratch::load(&files, authority.fingerprint_key(), scratch.path(), &show)
-        .context("cannot restore")?;
+    let mut loaded =
+        Scratch::load(files, authority.fingerprint_key(), scratch.path(), &show).context("cannot restore")?;
     let backup = &mut loaded.backup;
     let has_new_root = backup.label().cluster != authority.cluster_name();
-    ensure!(
-        !has_new_root || accept_another_cluster,
-        "{} is the backup of another cluster than that in {}: check both. If its own authority.pem is lost or has leaked, add \
-        --accept-another-cluster, and enrol every device afresh. The tickets of the backup's devices will still admit",
-        files[0].display(),
-        cluster.display()
-    );
-    let is_accepted = accept_one_disk || backup.label().topology.servers.len() == 1;
+    check_old_cluster(&options, has_new_root, backup, last.as_ref())?;
+    if has_new_root && config.incarnation.is_none() {
+        // `init` has put the shipped roles in that file, which are no operator's edits.
+        let later = last.as_ref().filter(|_| old_cluster.is_some());
+        let is_old = |role: &Role| {
+            !backup.label().topology.roles.editions(*role).is_empty()
+                || later.is_some_and(|it| it.roles.contains_key(role))
+        };
+        config.roles.retain(|role, _| !is_old(role));
+    }
+    let is_accepted = *accept_one_disk || backup.label().topology.servers.len() == 1;
     ensure!(config.topology()?.servers.len() > 1 || is_accepted, ONE_DISK_WARNING);
     // Several backups make up for each other.
     let flaws = if files.len() == 1 { flaws(backup.label()) } else { Vec::new() };
@@ -124,7 +130,7 @@ fn make(
     inherit_lists(&new, &old, sightings)?;
     // A key that is in a safe must not be copied out of it.
     let kept =
-        old.authority_path().is_symlink().then(|| fs::canonicalize(old.authority_path())).transpose()?;
+        keys.authority_path().is_symlink().then(|| fs::canonicalize(keys.authority_path())).transpose()?;
     new.found(&config, (&authority, kept.as_deref()), &secrets)?;
     // The command keeps its files from other users, and a server's own user must read this one.
     fs::set_permissions(new.config_path(), PermissionsExt::from_mode(Readers::Anybody as u32))?;
@@ -142,6 +148,49 @@ fn make(
     undecided.retain(|&it| placement.rulings.on(it) == Some(Ruling::Revoked));
     report_rulings_to_repeat(&doubted, &undecided, reporter);
     report_next_steps(&new, items, has_new_root, reporter);
+    Ok(())
+}
+
+/// Only the old directory has the orders since the backup. Under a new root key that is not the one with the key.
+fn check_old_cluster(
+    options: &Options,
+    has_new_root: bool,
+    backup: &Backup,
+    last: Option<&Config>,
+) -> Result<()> {
+    let Options { files, cluster, old_cluster, accept_another_cluster, accept_losing_records, .. } = options;
+    if !has_new_root {
+        ensure!(
+            old_cluster.is_none(),
+            "the backup is of the cluster in {}: leave out --old-cluster",
+            cluster.display()
+        );
+        return Ok(());
+    }
+    ensure!(
+        *accept_another_cluster,
+        "{} is the backup of another cluster than that in {}: check both. If its own authority.pem is lost or has leaked, add \
+        --accept-another-cluster, and enrol every device afresh. The tickets of the backup's devices will still admit",
+        files[0].display(),
+        cluster.display()
+    );
+    let Some(old) = old_cluster else {
+        ensure!(
+            *accept_losing_records,
+            "only the old cluster's directory has its erasures, revocations and roles since the backup: name it with \
+             --old-cluster DIR, which needs no authority.pem. If it is lost too, add --accept-losing-records, and repeat those"
+        );
+        return Ok(());
+    };
+    let last = last.with_context(|| format!("{} has no cluster.toml", old.display()))?;
+    // A restored directory has the records of those before it, whatever their keys.
+    let is_another =
+        ClusterDirectory(old).authority().is_ok_and(|it| it.cluster_name() != backup.label().cluster);
+    ensure!(
+        !is_another || last.incarnation.is_some(),
+        "{} is not the directory of the cluster that was backed up",
+        old.display()
+    );
     Ok(())
 }
 
