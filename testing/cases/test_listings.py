@@ -6,14 +6,12 @@ from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, resu
 
 
 @mark.fixed("census-2", race=True)
-def test_a_reinstated_importer_imports_again():
+def test_a_revoked_importer_keeps_no_later_import_out():
     cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,shirt,5,45.00\n"
     cluster.load(catalog).must()
-    cluster.must("cluster", "revoke", "tour/importer")
     if not CONTROL:
-        until(lambda: "revoked" in cluster.load(catalog).said)
-    cluster.must("cluster", "reinstate", "tour/importer")
-    expect(eventually(lambda: cluster.load(catalog).worked, 15, 5), "the importer is still refused")
+        cluster.must("cluster", "revoke", "tour/importer")
+    expect(cluster.load(catalog.replace("shirt", "cap")).worked, "the importer is still refused")
 
 
 @mark.fixed("census-3")

@@ -1,6 +1,8 @@
 """Operators' certificates: what outlives their revocation, and where they do less than the root key."""
 
-from cases.rig import CONTROL, Cluster, expect, until
+import shutil
+
+from cases.rig import CONTROL, Cluster, eventually, expect, until
 from cases.test_root_in_a_safe import lock_away
 from pytest import mark
 
@@ -17,7 +19,7 @@ def revoke_with_the_root(cluster: Cluster, name: str) -> None:
     safe.rename(cluster.folder.parent / "safe-is-shut")
 
 
-@mark.bug("oncall-1")
+@mark.fixed("oncall-1")
 def test_a_revoked_certificate_imports_nothing():
     cluster = Cluster()
     if not CONTROL:
@@ -30,7 +32,7 @@ def test_a_revoked_certificate_imports_nothing():
     expect(not worked, f"a directory whose only certificate is revoked has changed the catalog: {said}")
 
 
-@mark.bug("oncall-4")
+@mark.fixed("oncall-4")
 def test_a_running_server_that_a_certificate_replaces_is_shut_out():
     cluster = Cluster(spares=[4])
     if not CONTROL:
@@ -41,3 +43,16 @@ def test_a_running_server_that_a_certificate_replaces_is_shut_out():
     until(lambda: cluster.status(1).get("serving") is False)
     said = [cluster.must("cluster", "replace", 1) for _ in range(2)][-1]
     expect("is shut out" in said, said)
+
+
+@mark.fixed("oncall-1")
+def test_the_importer_that_an_earlier_release_kept_ends_with_the_first_certificate():
+    cluster = Cluster()
+    kept = cluster.device("operator", "importer", "tour").sync()
+    kept.close()
+    if not CONTROL:
+        shutil.copytree(kept.folder, cluster.folder / "importer")
+    lock_away(cluster)
+    kept.open()
+    expect(not (cluster.folder / "importer").exists(), "the directory still has an operator's device")
+    expect(CONTROL or eventually(lambda: kept.status("barred"), 30), "a copy of that device can still change stock")

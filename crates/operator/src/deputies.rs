@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Reporter;
 use crate::cluster::{revocation, roster};
 use crate::config::{ClusterDirectory, Config, read_list};
+use crate::importer;
 use crate::operator::Operator;
 use crate::signer::Signer;
 use crate::terminal::{date, printable};
@@ -73,7 +74,9 @@ pub async fn run(Options { cluster, proxy, action }: Options, reporter: &dyn Rep
         Action::List => list(&Operator::open_to_read(&directory, proxy, true, reporter).await?),
         Action::Issue(options) => {
             directory.authority()?;
-            issue(options, &Operator::open(&directory, proxy, false, reporter).await?)
+            let mut operator = Operator::open(&directory, proxy, false, reporter).await?;
+            importer::end_kept(&mut operator).await?;
+            issue(options, &operator)
         }
         Action::Spare(servers) => {
             directory.authority()?;
@@ -245,6 +248,7 @@ async fn revoke(ids: &[DeviceId], operator: &mut Operator<'_>) -> Result<()> {
         }
         say!(operator, "Certificate {id} is revoked, and so are its unused tokens.");
     }
+    importer::end_kept(operator).await?;
     let (mut devices, _) = roster::roster(operator).await?;
     devices.retain(|it| ids.iter().any(|&id| Terms::are_kin(id, it.device)));
     devices.retain(|it| !operator.overview().placement.topology.revoked.contains(&it.device));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
@@ -13,18 +13,16 @@ use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
 use seamline_catalog::{Catalog, Error, Options as ReadOptions};
 use seamline_core::rights::{Head, Item};
-use seamline_core::{Role, Scope, codec};
-use seamline_device::{Bar, Device, SeatMap, WaitingFor};
+use seamline_core::{Scope, codec};
+use seamline_device::{Device, SeatMap};
 use serde_json::json;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use crate::Reporter;
 use crate::config::ClusterDirectory;
-use crate::{errand, old_tills, progress};
+use crate::{importer, old_tills, progress};
 
 const ITEMS_PER_READ: usize = 64;
-const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What to do.
 pub struct Options {
@@ -50,22 +48,22 @@ pub async fn run(
     let started = Instant::now();
     let catalog =
         read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals })?;
-    let device = open_operator(cluster).await?;
-    let (creation, command) =
-        (create(&catalog, &device, *dry_run, reporter), format!("seamline import {}", file.display()));
-    let directory = ClusterDirectory(cluster);
-    let outcome = if let Err(error) = old_tills::check(&catalog, &device, &directory).await {
-        Err(error)
-    } else if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, &device).await) {
-        creation.await
-    } else {
-        directory.noting(command, &device, creation).await
+    let (directory, command) = (ClusterDirectory(cluster), format!("seamline import {}", file.display()));
+    let import = async |device: &Device| {
+        let creation = create(&catalog, device, *dry_run, reporter);
+        let outcome = if let Err(error) = old_tills::check(&catalog, device, &directory).await {
+            Err(error)
+        } else if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, device).await) {
+            creation.await
+        } else {
+            directory.noting(command, device, creation).await
+        };
+        // An import that fails may still have listed some prices.
+        let noted =
+            if *dry_run { Ok(()) } else { old_tills::note_currencies(&catalog, device, &directory).await };
+        outcome.and(noted)
     };
-    // An import that fails may still have listed some prices.
-    let noted =
-        if *dry_run { Ok(()) } else { old_tills::note_currencies(&catalog, &device, &directory).await };
-    device.close().await;
-    outcome.and(noted)?;
+    importer::run(&directory, "the import was stopped: run it again to finish it", reporter, import).await?;
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
     if *dry_run {
         say!(reporter, "{items} items would be on sale, with {seats} seats. Nothing was created.");
@@ -183,43 +181,4 @@ fn report_terms(catalog: &Catalog, reporter: &dyn Reporter) {
             say!(reporter, "{scope} {item}: {fields}");
         }
     }
-}
-
-/// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use, and afresh if its
-/// certificate has expired since the last.
-pub(crate) async fn open_operator(cluster: &Path) -> Result<Device> {
-    let path = cluster.join("importer");
-    let mut opened = open_synced(cluster, &path).await?;
-    if matches!(opened, Err(Bar::Expired)) {
-        // Its outbox can have only part of an import that was cut short, which is finished by running it again.
-        fs::remove_dir_all(&path)
-            .with_context(|| format!("cannot remove the expired device in {}", path.display()))?;
-        opened = open_synced(cluster, &path).await?;
-    }
-    opened.with_context(|| format!("servers refuse the device in {}", path.display()))
-}
-
-async fn open_synced(cluster: &Path, path: &Path) -> Result<Result<Device, Bar>> {
-    let directory = ClusterDirectory(cluster);
-    let token = errand::token(&directory, "importer", directory.topology()?.root, Role::Operator)?;
-    let device = Device::open(seamline_device::Options::new(path).token(token)).await?;
-    let until_barred = async {
-        loop {
-            let status = device.status()?;
-            // Only a server's word counts, since a stored revocation may have been lifted.
-            if let (Some(bar), Some(WaitingFor::Reinstatement)) = (status.barred, status.waiting_for) {
-                return anyhow::Ok(bar);
-            }
-            sleep(STATUS_INTERVAL).await;
-        }
-    };
-    let bar = tokio::select! {
-        bar = until_barred => bar?,
-        synced = errand::sync(&device) => {
-            synced?;
-            return Ok(Ok(device.clone()));
-        }
-    };
-    device.close().await;
-    Ok(Err(bar))
 }

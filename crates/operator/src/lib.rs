@@ -18,6 +18,7 @@ pub mod erase;
 mod errand;
 pub mod export;
 pub mod import;
+mod importer;
 pub mod init;
 mod lists;
 mod old_tills;

@@ -15,8 +15,7 @@ use tokio::time::{Instant, sleep};
 use self::stocktake::Stocktake;
 use crate::Reporter;
 use crate::config::ClusterDirectory;
-use crate::import::open_operator;
-use crate::{errand, progress};
+use crate::{errand, importer, progress};
 
 const WARNING: &str = "and those sales lost. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, \
 take stock, leave out what did sell with --except, and then add --accept-selling-twice";
@@ -46,10 +45,9 @@ pub async fn run(options: &Options, reporter: &dyn Reporter) -> Result<()> {
     if scopes.is_empty() {
         scopes.extend(ClusterDirectory(&options.cluster).topology()?.scopes.keys());
     }
-    let device = open_operator(&options.cluster).await?;
-    let outcome = release(&device, scopes, options, reporter).await;
-    device.close().await;
-    outcome
+    let work = async |device: &Device| release(device, scopes, options, reporter).await;
+    let if_stopped = "the command was stopped: run it again to finish it";
+    importer::run(&ClusterDirectory(&options.cluster), if_stopped, reporter, work).await
 }
 
 async fn release(

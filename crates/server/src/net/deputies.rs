@@ -46,7 +46,7 @@ pub(super) async fn judge(
     inbox: &Inbox,
 ) -> Result<(), Denial> {
     match check(deputy, incarnation, inbox).await {
-        // Whoever is on call must be able to see why a server does not serve. These show no row.
+        // Whoever is on call must be able to see why a server does not serve, and what only a removed one has. These show no row.
         Err(Denial::Unsure) if is_about_health(call) => Ok(()),
         standing => standing.and_then(|()| permit(deputy.power, call)),
     }
@@ -88,10 +88,14 @@ fn standing(deputy: Terms, word: Word, incarnation: Incarnation, unix_s: u64) ->
 }
 
 fn is_about_health(call: &OperatorCall) -> bool {
-    use OperatorCall::{Health, PreferJson};
+    use OperatorCall::{Health, PreferJson, Provenance};
     matches!(
         call,
-        Health | PreferJson | OperatorCall::Order(Order::Show) | OperatorCall::Inquiry(Inquiry::Overview)
+        Health
+            | PreferJson
+            | Provenance
+            | OperatorCall::Order(Order::Show)
+            | OperatorCall::Inquiry(Inquiry::Overview | Inquiry::Held | Inquiry::Cut(_))
     )
 }
 
