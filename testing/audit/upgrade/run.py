@@ -19,7 +19,7 @@ from .devices import UPGRADE_FLAG
 from .releases import add_old_binary, old_binary
 
 FAULTS = ["kill_briefly", "kill_hosts", "pause", "empty_disk"]
-OLD_FORMAT, NEW_FORMAT = 35, 36
+OLD_FORMAT, NEW_FORMAT = 36, 37
 # The apps restart this often, and an upgrade of theirs takes effect then.
 ROUND_S = 10
 WINDOW_S = 5

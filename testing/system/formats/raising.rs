@@ -46,20 +46,20 @@ async fn a_raised_cluster_has_format_35_everywhere_until_it_is_finalized_and_tra
     let mut gate = Staff::reopen(&festival.cluster, "gate").await;
     gate.sync().await;
     let devices = festival.json("status", "devices gate --json").await;
-    assert_has(&devices[0]["devices"], json!([{ "name": "gate", "format": 36 }]));
+    assert_has(&devices[0]["devices"], json!([{ "name": "gate", "format": 37 }]));
     for server in SERVERS {
         assert_eq!(festival.format_of(server).await, Some(Format::V35));
         assert!(festival.stamp_says(server, Format::V35));
     }
     festival.finalize().await;
     let metrics = festival.cluster.get(1, "/metrics").bearer_auth(festival.cluster.secret("monitor.token"));
-    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("\nseamline_format 36\n"));
+    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("\nseamline_format 37\n"));
     gate.sync().await;
     festival.check_books().await;
     festival.trade_on().await;
     output_of(&mut festival.command("backup", "after.bin")).await;
     let backup = fs::read(festival.cluster.path("after.bin")).unwrap();
-    assert!(backup.starts_with(b"seamline backup, format 36\n"));
+    assert!(backup.starts_with(b"seamline backup, format 37\n"));
 }
 
 #[tokio::test]
