@@ -250,6 +250,11 @@ macro_rules! on_each_released_format {
             async fn format_35() {
                 super::$test(super::Format::V35).await;
             }
+
+            #[tokio::test]
+            async fn format_36() {
+                super::$test(super::Format::V36).await;
+            }
         }
     )*};
 }

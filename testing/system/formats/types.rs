@@ -114,7 +114,7 @@ fn every_shared_type_of_a_released_format_is_unchanged() {
     for folder in fs::read_dir(crates).unwrap().map(|entry| entry.unwrap().path().join("src")) {
         current.add_folder(&folder);
     }
-    for format in [33, 34, 35] {
+    for format in [33, 34, 35, 36] {
         let released = fs::read_to_string(golden(&format!("{format}/types.txt"))).unwrap();
         let changed: Vec<_> = released
             .trim_end()
