@@ -19,7 +19,7 @@ def test_a_till_that_was_off_while_its_far_host_changed_gets_receipts() -> None:
     if not CONTROL:
         till.close()
     cluster.must("cluster", "move", "alpha", "--to", "7,8,9")
-    until(lambda: keepers(cluster, "north") == {1, 2, 3, 4})
+    until(lambda: keepers(cluster, "north") == {1, 2, 3, 4, 5})
     if CONTROL:
         till.sync().close()
     lose_region(cluster)

@@ -20,7 +20,7 @@ from cases.rig.regions import (
 from pytest import mark
 
 
-@mark.bug("far-2")
+@mark.fixed("far-2")
 def test_a_site_goes_on_selling_and_syncing_after_its_uplink_was_back_for_a_moment() -> None:
     cluster, till = three_regions(tuning={**SHORT_LOGS, "log_bytes_max": 600_000})
     desk, site = outlast_the_logs(cluster)
@@ -36,7 +36,7 @@ def test_a_site_goes_on_selling_and_syncing_after_its_uplink_was_back_for_a_mome
     expect(is_sold and till.syncs(20) and desk.syncs(20), "the site's three hosts run, and its tills can neither sell a free seat nor sync")
 
 
-@mark.bug("far-3")
+@mark.fixed("far-3")
 def test_a_parked_sale_outlives_its_region_its_till_and_one_disk() -> None:
     cluster, till = three_regions(tuning=SHORT_LOGS)
     prune_logs(cluster)
@@ -52,7 +52,7 @@ def test_a_parked_sale_outlives_its_region_its_till_and_one_disk() -> None:
     expect(eventually(lambda: sale["sale"] in cluster.confirmed(), 60, 1), "a sale with a far host's receipt is lost")
 
 
-@mark.bug("far-7")
+@mark.fixed("far-7")
 def test_a_region_can_be_given_up_just_after_its_far_host_has_changed() -> None:
     # North takes about 40 s to copy.
     cluster, till = three_regions(tuning={**SHORT_LOGS, "copy_bytes_per_s": 50_000, "page_bytes": 20_000})
@@ -61,7 +61,7 @@ def test_a_region_can_be_given_up_just_after_its_far_host_has_changed() -> None:
         van.put(f"photo/{number}", noise(10_000))
     assert van.syncs()
     prune_logs(cluster)
-    assert keepers(cluster, "north") == {1, 2, 3, 4}
+    assert keepers(cluster, "north") >= {1, 2, 3, 4}
     # Region `ab` comes next after `a` by name, and `d` does not.
     cluster.must("cluster", "add-server", 10, "--address", cluster.address(10), "--region", "d" if CONTROL else "ab", "--no-wait")
     cluster.add(10)

@@ -21,7 +21,7 @@ def three_regions(**more: object) -> Cluster:
     return Cluster(**{"is_proxied": True, "tour": [6, 7, 8], "south": [4, 5, 6], "west": [7, 8, 9], "regions": "aaabbbccc", **more})
 
 
-@mark.bug("class-2")
+@mark.fixed("class-2")
 def test_the_only_copy_outside_a_silent_region_is_not_removed() -> None:
     cluster = three_regions(south=[5, 6, 10], spares=[4], regions="aaabbbcccb", tuning=SLOW_COPIES)
     till, van = cluster.device("till"), cluster.device("member", "van")

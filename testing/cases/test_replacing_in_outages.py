@@ -5,7 +5,7 @@ from cases.rig.regions import BOUNDED_LOGS, REGION_A, SURVIVORS, keepers, nine_s
 from pytest import mark
 
 
-@mark.bug("platter-1")
+@mark.fixed("platter-1")
 def test_a_site_and_its_parked_sale_outlive_one_disk_after_a_far_host_was_replaced() -> None:
     cluster = nine_servers(spares=[10], regions="aaabbbcccb", tuning=BOUNDED_LOGS)
     till, west = cluster.device("till"), cluster.device("member", "west", "west")
@@ -29,7 +29,7 @@ def test_a_site_and_its_parked_sale_outlive_one_disk_after_a_far_host_was_replac
     expect(sale["sale"] in cluster.confirmed(), "a sale with a far host's receipt is lost")
 
 
-@mark.bug("platter-3")
+@mark.fixed("platter-3")
 def test_a_till_still_gets_receipts_after_a_dead_host_is_replaced_during_an_outage() -> None:
     cluster = nine_servers(is_proxied=True)
     till = cluster.device("till")

@@ -13,8 +13,9 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::{CHARTER_KEY, Charter, Epoch};
+use crate::keepers::Keepers;
 use crate::majority::Mandate;
-use crate::placement::{PLACEMENT_KEY, Placement};
+use crate::placement::{FOUNDING_VERSION, PLACEMENT_KEY, Placement};
 use crate::settings::Settings;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -128,15 +129,28 @@ impl ClusterMap {
         vec![(PLACEMENT_KEY.to_owned(), self.placement.row_value()), self.root_guard()]
     }
 
-    /// The scopes that a server should have on its disk, the root first: those that it hosts or is to host, and those in which it
-    /// still votes, since it may have to lead them until they are handed over.
+    pub fn keepers(&self, scope: Scope) -> Keepers {
+        Keepers::of(scope, &self.placement, &self.charters)
+    }
+
+    /// The scopes that a server should have on its disk: the root first, and its far copies last.
     pub fn kept_by(&self, server: ServerId) -> Vec<Scope> {
-        let keeps = |(&scope, charter): (&Scope, &Charter)| {
-            let lists = [self.topology().voters(scope), self.placement.destination(scope), &charter.voters];
-            (scope != self.topology().root && lists.iter().any(|list| list.contains(&server)))
-                .then_some(scope)
-        };
-        [self.topology().root].into_iter().chain(self.charters.iter().filter_map(keeps)).collect()
+        let root = self.topology().root;
+        let (mut near, mut far) = (vec![root], Vec::new());
+        for &scope in self.charters.keys().filter(|&&scope| scope != root) {
+            let keepers = self.keepers(scope);
+            if keepers.is_near(server) {
+                near.push(scope);
+            } else if keepers.is_far(server) {
+                far.push(scope);
+            }
+        }
+        [near, far].concat()
+    }
+
+    /// The version of the placement in the latest cut, which may be behind any cluster map.
+    pub fn version_in_cut(state: &State, root: Scope) -> Result<u64> {
+        Ok(Placement::load(state, root)?.map_or(FOUNDING_VERSION, |placement| placement.topology.version))
     }
 
     /// Takes in whatever another server knows better. Returns whether there was anything.

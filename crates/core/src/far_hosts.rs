@@ -19,13 +19,17 @@ impl Topology {
 
     /// The servers outside a scope's region, in the order in which they stand in for it.
     pub fn far_hosts(&self, scope: Scope) -> Vec<ServerId> {
+        self.far_hosts_without(scope, |_| false)
+    }
+
+    fn far_hosts_without(&self, scope: Scope, is_gone: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
         let Some(home) = self.region_of(scope) else { return Vec::new() };
         // A scope that is added comes after the founding ones, so none of those is copied elsewhere for it.
         let rank = |scope: Scope| (self.sealed_scopes.contains_key(&scope), scope);
         let is_earlier = |&&other: &&Scope| rank(other) < rank(scope) && self.region_of(other) == Some(home);
         let turn = self.scopes.keys().filter(is_earlier).count();
         let mut others = Vec::from_iter(self.servers.iter().map(|(&id, info)| (&*info.region, id)));
-        others.retain(|&(region, _)| region != home);
+        others.retain(|&(region, id)| region != home && !is_gone(id));
         others.sort_by_key(|&(region, id)| (region < home, region, id));
         for region in others.chunk_by_mut(|one, other| one.0 == other.0) {
             region.rotate_left(turn % region.len());
@@ -33,24 +37,19 @@ impl Topology {
         others.into_iter().map(|(_, id)| id).collect()
     }
 
-    /// The first of those. From format 36 it keeps the scope, and parks its devices' groups while no host serves.
+    /// The first of those. From format 36 it parks its devices' groups while no host serves.
     pub fn far_host(&self, scope: Scope) -> Option<ServerId> {
         self.far_hosts(scope).first().copied()
     }
 
-    /// Whether a server is a scope's host or its far host, and so has its rows when all is well.
-    pub fn is_keeper(&self, server: ServerId, scope: Scope) -> bool {
-        self.is_host(server, scope) || self.far_host(scope) == Some(server)
-    }
-
-    /// The two that must both have a scope before logs are pruned past all its hosts.
+    /// The two that keep a scope. Both must have it before logs are pruned past all its hosts.
     pub fn far_pair(&self, scope: Scope) -> Vec<ServerId> {
-        self.far_hosts(scope).into_iter().take(2).collect()
+        self.far_pair_without(scope, |_| false)
     }
 
-    /// Whether a server is one of those two.
-    pub fn is_far_host(&self, server: ServerId, scope: Scope) -> bool {
-        !self.is_host(server, scope) && self.far_pair(scope).contains(&server)
+    /// The two that it would be, if some servers had left the cluster.
+    pub fn far_pair_without(&self, scope: Scope, is_gone: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+        self.far_hosts_without(scope, is_gone).into_iter().take(2).collect()
     }
 
     /// Whether more than half of the members are left, whichever region is lost.

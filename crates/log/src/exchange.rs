@@ -147,18 +147,11 @@ impl Lanes {
             }
             LaneMessage::Supplying(pull) => self.peers.on_supplying(from, pull),
             LaneMessage::Copied(copied) => self.copied.on_declared(from, &copied),
-            LaneMessage::Pruned(pull, floor) => {
-                // Each floor that is agreed covers the one before.
-                if !floor.covers(&self.floor) && !self.floor.covers(&floor) {
-                    tracing::error!(peer = %from, "alarm: a peer's disk and this one have different histories");
-                    context.output.counters.rival_floors += 1;
-                }
-                let is_safe = floor.covers(&self.forgotten());
-                self.skip_if_safe((from, pull), &floor, is_safe, context)?;
-            }
+            LaneMessage::Pruned(pull, floor) => self.on_pruned((from, pull), &floor, context)?,
             LaneMessage::Lost { pull, base, applied, scopes } => {
                 let is_safe = self.may_skip_for(from, &base, (&applied, &scopes), context);
-                self.skip_if_safe((from, pull), &base, is_safe, context)?;
+                let is_ahead = context.may_be_ahead(from, |site| scopes.contains(&site));
+                self.skip_if_safe((from, pull), &base, is_safe, is_ahead && !is_safe, context)?;
             }
             LaneMessage::Ask(asker) => {
                 self.peers.on_lane_named(asker);
@@ -184,23 +177,40 @@ impl Lanes {
         }
     }
 
+    fn on_pruned(
+        &mut self,
+        (from, pull): (ServerId, PullId),
+        floor: &Frontier,
+        context: &mut Context,
+    ) -> Result<()> {
+        // Each floor that is agreed covers the one before.
+        if !floor.covers(&self.floor) && !self.floor.covers(floor) {
+            tracing::error!(peer = %from, "alarm: a peer's disk and this one have different histories");
+            context.output.counters.rival_floors += 1;
+        }
+        let is_safe = floor.covers(&self.forgotten());
+        let awaits_turn = is_safe && !self.is_turn_to_skip(floor, context);
+        self.skip_if_safe((from, pull), floor, is_safe, awaits_turn, context)
+    }
+
     /// Ends a pull that the peer's log cannot answer, by skipping to `base`.
     ///
     /// If that is beyond the state, every scope here is set aside, so it must be known that others have all
-    /// that they do. If not, the pull times out, and some other peer may do better.
+    /// that they do. If not, the pull times out, and some other peer may do better. So it does while this server
+    /// awaits its [turn](super::turns), which is no alarm.
     fn skip_if_safe(
         &mut self,
         (from, pull): (ServerId, PullId),
         base: &Frontier,
         is_safe: bool,
+        awaits_turn: bool,
         context: &mut Context,
     ) -> Result<()> {
-        if self.is_tail_at_stake(base, context)? {
+        if self.is_tail_at_stake(base, context)? || (awaits_turn && !self.is_at_hand(base, context)) {
             self.note_unable(from);
             return Ok(());
         }
-        let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
-        if !is_safe && !base.positions().all(is_at_hand) {
+        if !is_safe && !self.is_at_hand(base, context) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
             self.note_dead_end(base, context);
             self.note_unable(from);
@@ -210,6 +220,11 @@ impl Lanes {
         self.append_early(context)?;
         self.peers.on_supplied(from, pull, true, &self.log, context);
         Ok(())
+    }
+
+    /// Whether a skip to `base` would pass over nothing that the state has yet to merge and the log lacks.
+    fn is_at_hand(&self, base: &Frontier, context: &Context) -> bool {
+        base.positions().all(|last| context.state.frontier().includes(last) || self.log.held().includes(last))
     }
 
     fn receive(

@@ -81,6 +81,10 @@ impl Report {
         }
     }
 
+    pub fn hosts(&self, scope: Scope) -> bool {
+        self.digests.iter().any(|(hosted, _)| *hosted == scope)
+    }
+
     /// The sender's checkpoint, if it was given against this same floor, whose fingerprint is given.
     pub fn checkpoint(&self, floor: &Floor, fingerprint: u64) -> Option<Checkpoint> {
         let (_, beyond) = self.checkpoint.as_ref().filter(|(theirs, _)| *theirs == fingerprint)?;

@@ -96,7 +96,10 @@ impl OwnLane {
         }
         let (me, topology) = (self.id.server, state.cluster_map.topology());
         // Nobody waits for a far host's cuts, and whatever it names at once, all its neighbours must.
-        let is_news = contents.touches(|scope| state.hosts(scope) && !topology.is_far_host(me, scope));
+        let is_news = contents.touches(|scope| {
+            state.hosts(scope)
+                && (topology.is_host(me, scope) || state.cluster_map.keepers(scope).is_level(me))
+        });
         let may_have_grant = batch.may_have_grant_for(me, topology);
         self.last_news = is_news.then_some(*position).or(self.last_news);
         self.last_grant = may_have_grant.then_some(*position).or(self.last_grant);

@@ -84,13 +84,20 @@ pub fn scope_state(overview: &Overview, scope: Scope) -> String {
         remarks.push(format!("moving to {}", list(destination)));
     }
     let leavers = voters.iter().filter(|voter| !destination.contains(voter));
-    for &server in destination.iter().chain(leavers).filter(|&&server| !overview.serves(server, scope)) {
+    let mut keepers = Vec::from_iter(destination.iter().chain(leavers).copied());
+    let far_heirs = overview.keepers(scope).far_heirs;
+    keepers.extend(Vec::from_iter(far_heirs.into_iter().filter(|heir| !keepers.contains(heir))));
+    for server in keepers.into_iter().filter(|&server| !overview.serves(server, scope)) {
+        let role = if overview.keepers(scope).is_near(server) { "" } else { "far host " };
         let copying = overview.present.get(&server).map(|it| it.copying.iter().find(|(of, _)| *of == scope));
         remarks.push(match copying {
-            None => format!("{server} is silent"),
-            Some(Some((_, percent))) => format!("{server} has copied {percent}%"),
-            Some(None) => format!("{server} is not ready"),
+            None => format!("{role}{server} is silent"),
+            Some(Some((_, percent))) => format!("{role}{server} has copied {percent}%"),
+            Some(None) => format!("{role}{server} is not ready"),
         });
+    }
+    if overview.is_left_to_far_hosts(scope) {
+        remarks.push("it stays on its hosts until one is back, or their region is given up".to_owned());
     }
     let is_hosted = overview.present.values().any(|standing| standing.hosted.contains(&scope));
     if let Some(keeper) = overview.keeper_of_set_aside(scope).filter(|_| !is_hosted) {

@@ -65,7 +65,7 @@ pub(super) fn may_have_rival(
     let topology = cluster_map.topology();
     let silent = || topology.servers.keys().copied().filter(|&member| is_silent(member));
     let old_voters_may_decide = charter.may_have_overruled_rival(silent().count());
-    let has_scope = |member| cluster_map.kept_by(member).contains(&scope);
+    let has_scope = |member| scope == topology.root || cluster_map.keepers(scope).is_near(member);
     old_voters_may_decide || (is_majority(topology, &is_silent) && silent().any(has_scope))
 }
 

@@ -75,9 +75,10 @@ impl Current<'_> {
         self.topology.far_host(home).filter(|_| self.format() >= Format::V36)
     }
 
-    /// Whether this server has a scope, and not only as a far host. Those lag, and for long if the scope's region is cut off.
+    /// Whether this server has a scope, and is [level](crate::Keepers::is_level) with its hosts.
     pub fn answers_for(&self, scope: Scope) -> bool {
-        self.state.hosts(scope) && !self.topology.is_far_host(self.me, scope)
+        self.state.hosts(scope)
+            && (self.topology.is_host(self.me, scope) || self.cluster_map.keepers(scope).is_level(self.me))
     }
 
     /// Every notice in the latest cut, with its version.

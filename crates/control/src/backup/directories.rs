@@ -12,7 +12,7 @@ use seamline_store::storage::{self, Database, STATE_FOLDER, Syncer};
 use seamline_store::{Frontier, Readiness};
 
 use super::assemble::Assembly;
-use super::restore::open_state;
+use super::restore::{open_state, others_scopes};
 use super::runs::Runs;
 use super::sources::Source;
 use super::{Backup, BackupError, Label, Piece, Stage, keep_own_scopes};
@@ -81,8 +81,7 @@ impl Scratch {
         drop(sync);
         let folder_of = |server| directory_of(server).as_ref().join(STATE_FOLDER);
         for &server in topology.servers.keys() {
-            let others = topology.scopes.keys().copied().filter(|&scope| !topology.is_keeper(server, scope));
-            storage::link_state(&folder, &folder_of(server), others)?;
+            storage::link_state(&folder, &folder_of(server), others_scopes(server, topology))?;
             let (store, sync) = open_store(&folder_of(server))?;
             keep_own_scopes(server, topology, store)?;
             sync()?;

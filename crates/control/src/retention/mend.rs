@@ -75,9 +75,12 @@ impl Mender {
     fn begin(&mut self, log: &LogLink, reports: Reports<'_>, current: &Current) {
         let outvoted = |scope| {
             let digests = poll(scope, log, reports, current)?;
-            let winner = match current.far_host(scope) == Some(current.me) {
-                true => agreed_against(current.state.digest(scope)?, &digests),
-                false => winner_over(current.me, &digests),
+            let winner = if !current.topology.is_host(current.me, scope)
+                && current.cluster_map.keepers(scope).is_far(current.me)
+            {
+                agreed_against(current.state.digest(scope)?, &digests)
+            } else {
+                winner_over(current.me, &digests)
             };
             Some((scope, winner?))
         };

@@ -25,7 +25,7 @@ mod vouch;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use seamline_core::{Distrust, Scope, Topology};
+use seamline_core::{Distrust, Scope, ServerId, Topology};
 use seamline_link::Proxy;
 use seamline_server::{AccessOrder, OperatorChange, Order, OrderRefusal, Overview, Ruling};
 
@@ -235,16 +235,17 @@ async fn agree(
         Change::RenewServer(id) => return renewal::run(operator, id).await.map(|()| None),
         Change::Drain(id) => Order::Drain(id, None),
         Change::Undrain(id) => Order::Undrain(id),
-        Change::RemoveServer(id) => Order::RemoveServer(id),
+        Change::RemoveServer(id) => {
+            drain_far_copies(operator, id).await?;
+            Order::RemoveServer(id)
+        }
         Change::ShutOut(id, RefuseTickets(is_accepted)) => {
             removal::prepare_shut_out(operator, id, is_accepted).await?;
             Order::ShutOut(id)
         }
         Change::Replace(id, with) => {
             if !operator.overview().placement.removed.contains_key(&id) {
-                let drain = Order::Drain(id, with);
-                operator.until_agreed(&drain).await?;
-                operator.until_done(&drain).await?;
+                drain(operator, id, with).await?;
             }
             Order::RemoveServer(id)
         }
@@ -286,6 +287,22 @@ async fn agree(
     }
     give(&order, operator).await?;
     Ok(Some(order))
+}
+
+async fn drain(operator: &mut Operator<'_>, server: ServerId, successor: Option<ServerId>) -> Result<()> {
+    let order = Order::Drain(server, successor);
+    operator.until_agreed(&order).await?;
+    operator.until_done(&order).await
+}
+
+/// Drains a server that has only far copies. Nobody put those there, so nobody is asked to move them.
+async fn drain_far_copies(operator: &mut Operator<'_>, server: ServerId) -> Result<()> {
+    let (overview, duties) = (operator.overview(), operator.overview().duties(server));
+    if duties.is_empty() || duties.iter().any(|&scope| overview.keepers(scope).is_near(server)) {
+        return Ok(());
+    }
+    let successor = overview.placement.draining.get(&server).copied().flatten();
+    drain(operator, server, successor).await
 }
 
 /// Turns to a server that can force a seam, and returns the order for it.

@@ -3,10 +3,10 @@
 use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, dark_keepers, devices,
-    disks, far_hosts, giving_up, goodput, hints, last_copies, last_units, latecomers, leads, leases,
+    disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_units, latecomers, leads, leases,
     legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders, patience, pieces, plenty,
-    pruning, rates, rebuilding, recoveries, restocks, schisms, shifts, slow_sites, slowness, standstills,
-    starved_leaders, thin_links, turns, voters,
+    pruning, rates, rebuilding, recoveries, restocks, returning_sites, schisms, shifts, slow_sites, slowness,
+    standstills, starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -30,6 +30,18 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("salvage-ignores-the-far-host", far_hosts::a_stand_in_does_not_replace_a_parked_group, &[Durability]),
     // Logs are pruned past a scope's hosts only when two far hosts have it.
     Guard::scene("prunes-to-one-far-host", far_hosts::logs_are_not_pruned_past_a_region_that_has_one_far_copy, &[Durability, Progress]),
+    // Both far hosts keep a scope.
+    Guard::scene("second-far-host-keeps-nothing", keepers::a_region_that_is_lost_in_mid_copy_can_be_given_up, &[Durability]),
+    // A former keeper stays until the far hosts have the scope.
+    Guard::scene("former-far-host-drops-at-once", keepers::a_region_that_is_lost_in_mid_copy_can_be_given_up, &[Durability]),
+    // A server leaves the cluster only once its far copies are replaced.
+    Guard::scene("far-copy-is-no-duty", keepers::a_region_that_is_lost_in_mid_copy_can_be_given_up, &[Durability]),
+    // A scope stays on its hosts while its far hosts stand in for them.
+    Guard::scene("silent-site-is-moved", keepers::a_drain_and_a_move_wait_while_far_hosts_stand_in, &[Progress]),
+    // The hosts of a site that the floor has passed skip ahead in turn.
+    Guard::scene("site-skips-all-at-once", returning_sites::a_site_sells_whenever_its_uplink_fails_again, &[Progress]),
+    // The others go on without the one that is ahead.
+    Guard::scene("site-waits-for-the-host-ahead", returning_sites::a_site_restarts_with_no_uplink_while_one_host_is_ahead, &[Progress]),
     // A customer's claim on a stock scope that is down gets a final answer.
     Guard::scene("dark-keeper-leaves-sales-pending", dark_keepers::a_dark_keepers_item_is_refused_at_once_and_offered_again_at_its_return, &[Progress]),
     // And waits for no slice of a site that is down.

@@ -222,7 +222,7 @@ fn only_its_own_circle_copies_a_batch_and_nobody_writes_what_repeats() -> Verdic
             world.run_for(ms(20))?;
         }
         world.run_for(ms(1500))?;
-        for server in [1, 2, 3, 5] {
+        for server in [1, 2, 3, 6] {
             let sizes = sizes(&world, server);
             assert_eq!(
                 sizes.map(|bytes| bytes > 200_000),

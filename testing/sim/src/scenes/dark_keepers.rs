@@ -33,7 +33,7 @@ fn with_keepers(keepers: &[[u16; 3]]) -> Plan {
 }
 
 /// A northern customer's answer, and the wait for it.
-fn buy(world: &mut World, item: usize, count: u64) -> Verdict<(Result<(), Refusal>, Duration)> {
+pub(super) fn buy(world: &mut World, item: usize, count: u64) -> Verdict<(Result<(), Refusal>, Duration)> {
     let (asked_at, mut answer) = (world.now, None);
     world.with_app(NORTHERN, |app| app.insist(item, count))?;
     catch_moment(world, "the customer has an answer", |world| {

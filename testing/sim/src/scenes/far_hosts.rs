@@ -226,7 +226,7 @@ fn logs_are_pruned_past_a_silent_region_which_returns_with_no_operator() -> Verd
         trade(&mut world, 10, |_| Ok(()))?;
         let has_north =
             |id| status(&world, id).scopes.iter().any(|it| it.scope == scope("north") && it.hosted);
-        assert_eq!(Vec::from_iter((1..=9).filter(|&id| has_north(id))), [1, 2, 3, 4]);
+        assert_eq!(Vec::from_iter((1..=9).filter(|&id| has_north(id))), [1, 2, 3, 4, 5]);
     }
     Ok(())
 }

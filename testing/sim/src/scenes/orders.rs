@@ -95,6 +95,7 @@ pub(crate) fn no_host_is_replaced_because_its_sites_uplink_returns() -> Verdict 
 pub(crate) fn a_removed_server_remembers_the_latest_members_through_a_crash() -> Verdict {
     let (mut world, removed) = (stage(one_site(5, 1), 0)?, ServerId(5));
     for leaver in [removed, ServerId(4)] {
+        insist(&mut world, ServerId(1), &Order::Drain(leaver, None), |it| it.duties(leaver).is_empty())?;
         insist(&mut world, ServerId(1), &Order::RemoveServer(leaver), |it| {
             it.placement.removed.contains_key(&leaver)
         })?;

@@ -29,7 +29,7 @@ fn mark(world: &mut World, device: usize, site: &str) -> Verdict {
 /// So all that is left of north's batches is in one state of south's, which merged no row from them.
 #[cfg_attr(test, test)]
 pub(crate) fn a_far_state_keeps_a_batch_of_which_only_one_other_disk_has_a_copy() -> Verdict {
-    let (mut world, copier, far) = (stage(three_sites(), 0)?, ServerId(1), ServerId(5));
+    let (mut world, copier, far) = (stage(three_sites(), 0)?, ServerId(1), ServerId(6));
     world.take_offline(WEST, FOR_GOOD);
     world.run_for(3 * world.plan.tuning.checkpoint_interval)?;
     let mut disks = Vec::from_iter(all_but(&world, far).into_iter().map(|it| (it, world.snapshot(it))));
@@ -83,8 +83,8 @@ fn busy_servers_copy_little_but_their_own_circles_batches() -> Verdict {
         let state = host.volumes.state.borrow();
         let copies = state.records().iter().filter(|(key, _)| key.starts_with(b"copies/"));
         let sizes = [seams, copies.map(|(_, batches)| batches.len()).sum()];
-        // North's far host merges its batches too.
-        assert_eq!(sizes.map(|bytes| bytes > 200_000), [server.0 <= 4; 2], "server {server} has {sizes:?}");
+        // North's far hosts merge its batches too.
+        assert_eq!(sizes.map(|bytes| bytes > 200_000), [server.0 <= 5; 2], "server {server} has {sizes:?}");
     }
     Ok(())
 }
@@ -94,9 +94,9 @@ fn busy_servers_copy_little_but_their_own_circles_batches() -> Verdict {
 #[cfg_attr(test, test)]
 pub(crate) fn a_server_reads_the_chains_of_a_scope_as_soon_as_it_may_host_that() -> Verdict {
     for seed in 0..6 {
-        let (mut world, newcomer) = (stage(three_sites(), seed)?, ServerId(5));
+        let (mut world, newcomer) = (stage(three_sites(), seed)?, ServerId(6));
         trade_everywhere(&mut world, ms(1000))?;
-        let order = Order::Move(scope("north"), ids(&[1, 2, 5]));
+        let order = Order::Move(scope("north"), ids(&[1, 2, 6]));
         for _ in 0..40 {
             ids(&[1, 2, 4]).into_iter().for_each(|voter| drop(world.give_order(voter, &order)));
             // That leaves it time for about one turn.

@@ -242,8 +242,12 @@ impl World {
 
     /// Starts a new server, which knows of the cluster before the cluster knows of it.
     fn install_server(&mut self, overview: &Overview) -> Order {
+        self.install_server_in(format!("region-{}", (self.hosts.len() + 1) % 2), overview)
+    }
+
+    pub fn install_server_in(&mut self, region: String, overview: &Overview) -> Order {
         let id = ServerId(self.hosts.len() as u16 + 1);
-        let info = ServerInfo { address: format!("server-{id}"), region: format!("region-{}", id.0 % 2) };
+        let info = ServerInfo { address: format!("server-{id}"), region };
         let mut configured = overview.placement.topology.clone();
         configured.version += 2;
         configured.servers.insert(id, info.clone());

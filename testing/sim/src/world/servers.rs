@@ -259,7 +259,7 @@ impl World {
             {
                 let device = self.wires[wire_of(session).0].device;
                 self.note_receipt(device, dot);
-                let is_far = self.plan.topology.is_far_host(id, self.handhelds[device].identity.home);
+                let is_far = self.plan.topology.far_pair(self.handhelds[device].identity.home).contains(&id);
                 self.coverage.add("region: a far host gave a receipt", u64::from(is_far));
                 receipt_for = Some(device);
             }
