@@ -279,12 +279,15 @@ impl<S: Storage> Replica<S> {
     pub fn request_all_receipts(&mut self, now: Moment, whose: Whose) -> Result<RequestId, Error> {
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
-        let whose = match whose {
+        self.uplink.request(now, id, ToServer::HearAll(id, self.as_spoken(whose)))
+    }
+
+    pub(super) fn as_spoken(&self, whose: Whose) -> Whose {
+        match whose {
             // Before there are far hosts, that is all.
             Whose::GivenByHostsOf(home) if self.format < seamline_core::Format::V36 => Whose::DevicesOf(home),
             whose => whose,
-        };
-        self.uplink.request(now, id, ToServer::HearAll(id, whose))
+        }
     }
 
     /// Calls no far host from now on.

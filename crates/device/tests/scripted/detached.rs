@@ -16,7 +16,7 @@ fn add(bench: &mut Bench, key: &str, amount: i64) -> Dot {
     committed.unwrap().dot.unwrap()
 }
 
-fn page(counts: &[(&str, i64)], stopped_at: Option<&str>, mark: Dot) -> Page {
+pub fn page(counts: &[(&str, i64)], stopped_at: Option<&str>, mark: Dot) -> Page {
     let row = |&(key, count): &(&str, i64)| (key.to_owned(), Row { count, ..Row::default() }).into();
     let rows = counts.iter().map(row).collect();
     Page {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use seamline_core::protocol::{Bar, ToDevice};
+use seamline_core::protocol::{Bar, ReadError, ToDevice, ToServer};
+use seamline_core::receipts::Shortfall;
+use seamline_core::{Dot, ServerId, WriterId};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -27,6 +29,15 @@ fn reinstated() -> Bench {
     bench
 }
 
+/// Answers its request for a cut with every release.
+fn answer_census(bench: &mut Bench, is_whole: bool) {
+    let asked = |sent: &ToServer| if let ToServer::HearAll(id, _) = sent { Some(*id) } else { None };
+    let id = bench.sent.iter().rev().find_map(asked).expect("it asks");
+    let page = crate::detached::page(&[], None, Dot { writer: WriterId([0; 10]), sequence: 0 });
+    let doubt = ReadError::Unheard(Shortfall::Silent(vec![ServerId(2), ServerId(3)]));
+    bench.receive(ToDevice::Read(id, if is_whole { Ok(page) } else { Err(doubt) }));
+}
+
 fn spend_reserved(bench: &mut Bench) -> Result<(), Error> {
     bench.replica.spend_reserved(bench.now, "a", |_, _| Ok(())).map(drop)
 }
@@ -43,10 +54,23 @@ fn it_sells_nothing_that_it_held_until_it_has_had_a_cut_also_after_a_power_cut()
         assert_eq!(spend_reserved(&mut bench), Err(Error::Barred(Bar::Revoked)));
 
         bench.connect();
+        answer_census(&mut bench, true);
         bench.cut_power();
         bench.go_offline();
         assert_eq!((bench.sell("cap", 1), spend_reserved(&mut bench)), (Ok(vec![11]), Ok(())));
     }
+}
+
+#[test]
+fn a_cut_that_may_lack_a_release_does_not_end_its_doubt() {
+    let mut bench = reinstated();
+    bench.cut(&[], Vec::new());
+    assert_eq!(spend_reserved(&mut bench), Err(Error::Barred(Bar::Revoked)));
+    answer_census(&mut bench, false);
+    assert_eq!(spend_reserved(&mut bench), Err(Error::Barred(Bar::Revoked)));
+    bench.idle_ms(1100);
+    answer_census(&mut bench, true);
+    assert_eq!(spend_reserved(&mut bench), Ok(()));
 }
 
 #[test]
@@ -55,6 +79,7 @@ fn a_customer_who_waits_for_that_cut_gets_what_it_still_holds() {
     let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
     assert_eq!(bench.replica.decision(basket), None);
     bench.cut(&[], Vec::new());
+    answer_census(&mut bench, true);
     assert_eq!(bench.confirm(basket), Ok(vec![11]));
 }
 
@@ -74,6 +99,7 @@ fn a_pending_sale_that_had_its_units_waits_for_that_cut() {
     }
     assert!(!bench.replica.can_settle(), "it would fail, and at the third try be declined as unwritable");
     bench.cut(&[], Vec::new());
+    answer_census(&mut bench, true);
     let settled = bench.replica.settle(bench.now, |_, _, answer| Ok::<_, Error>(answer)).unwrap();
     assert!(settled.value.is_ok());
 }
