@@ -1,7 +1,7 @@
 //! Opening a restored cluster's [recovery](seamline_cluster::Recovery): who is on the roll, and what is known to be lost.
 //!
 //! A device is *due* unless the backup shows that nobody can have seen anything later of it: its role only reads, it had
-//! been revoked on every server, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
+//! been revoked on every server and held no unit, or it had moved. Nothing tells an unused token from an absent till, so a token is due too.
 //!
 //! A backup from when servers still took old commands excuses no revoked device, and its recovery never ends by itself. Such a
 //! command may have let that device's groups in, or changed anything, and noted nothing.
