@@ -455,33 +455,34 @@ impl ClusterDirectory<'_> {
         let discarded = rulings.discarded().map(|device| device.to_string()).collect();
         let counts = rulings.revoked().into_iter().map(|it| (it.to_string(), rulings.revocations_of(it)));
         let revocations = counts.filter(|(_, count)| *count > 1).collect();
-        let Config { logins, tuning, web_url, .. } = Config::read(&self.config_path())?;
-        let mut config = Config { logins, tuning, web_url, discarded, revocations, ..Config::from(topology) };
+        let mut config = Config { discarded, revocations, ..Config::from(topology) };
         for ServerEntry { id, address, .. } in &mut config.servers {
             if let Some(kept) = addresses.get(id) {
                 address.clone_from(kept);
             }
         }
-        self.rewrite(&config)
+        self.rewrite(|Config { logins, tuning, web_url, .. }| Config { logins, tuning, web_url, ..config })
     }
 
     /// Records a revocation that no placement may have yet, so that a restore cannot lose it.
     pub(crate) fn note_revocation(&self, Revocation { device, number, .. }: &Revocation) -> Result<()> {
-        let (mut config, id) = (Config::read(&self.config_path())?, device.to_string());
-        config.version.get_or_insert(FOUNDING_VERSION);
-        config.revocations.insert(id.clone(), *number);
-        if !config.revoked.contains(&id) {
-            config.revoked.push(id);
-        }
-        self.rewrite(&config)
+        self.rewrite(|mut config| {
+            let id = device.to_string();
+            config.version.get_or_insert(FOUNDING_VERSION);
+            config.revocations.insert(id.clone(), *number);
+            if !config.revoked.contains(&id) {
+                config.revoked.push(id);
+            }
+            config
+        })
     }
 
     /// Writes the admin ports' secrets, and puts their hashes in the configuration.
     pub fn set_secrets(&self, secrets: &Secrets) -> Result<()> {
-        let config = Config::read(&self.config_path())?;
+        Config::read(&self.config_path())?;
         write(&self.password_path(), &format!("{}\n", secrets.password), Readers::Owner)?;
         write(&self.monitor_token_path(), &format!("{}\n", secrets.monitor_token), Readers::Owner)?;
-        self.rewrite(&Config { logins: Some(secrets.logins()), ..config })
+        self.rewrite(|config| Config { logins: Some(secrets.logins()), ..config })
     }
 
     /// The admin ports' secrets.
@@ -517,13 +518,14 @@ impl ClusterDirectory<'_> {
         Ok(seamline_output::remove(&self.lost_orders_path())?)
     }
 
-    fn rewrite(&self, config: &Config) -> Result<()> {
-        self.replace(&self.config_path(), config)
+    fn rewrite(&self, change: impl FnOnce(Config) -> Config) -> Result<()> {
+        let path = self.config_path();
+        seamline_output::update(&path, Readers::Anybody, || text_of(&change(Config::read(&path)?)))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn replace(&self, path: &Path, config: &Config) -> Result<()> {
-        let note = if config.version.is_some() { UPDATE_NOTE } else { "" };
-        write(path, &(note.to_owned() + &toml::to_string(config)?), Readers::Anybody)
+        write(path, &text_of(config)?, Readers::Anybody)
     }
 
     /// Of the list of servers whose identities were made in advance, and may since have been moved to their machines.
@@ -625,6 +627,11 @@ impl ClusterDirectory<'_> {
 }
 
 /// Whether a write has failed because this user may not change that directory.
+fn text_of(config: &Config) -> Result<String> {
+    let note = if config.version.is_some() { UPDATE_NOTE } else { "" };
+    Ok(note.to_owned() + &toml::to_string(config)?)
+}
+
 pub fn is_read_only(error: &anyhow::Error) -> bool {
     let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
     matches!(kind, Some(ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied))

@@ -41,11 +41,14 @@ impl<Item: Serialize + DeserializeOwned> List<Item> {
 
     pub fn add(&self, directory: &ClusterDirectory<'_>, items: &[Item]) -> Result<()> {
         let line = |item: &Item| hex::encode(codec::encode(item)) + "\n";
-        let mut lines = BTreeSet::from_iter(self.read(directory)?.iter().map(line));
-        if items.iter().filter(|item| lines.insert(line(item))).count() == 0 {
+        let read = || anyhow::Ok(BTreeSet::from_iter(self.read(directory)?.iter().map(line)));
+        let new = BTreeSet::from_iter(items.iter().map(line));
+        if new.is_subset(&read()?) {
             return Ok(());
         }
-        Ok(seamline_output::write(&directory.0.join(self.name), &String::from_iter(lines), Readers::Owner)?)
+        seamline_output::update(&directory.0.join(self.name), Readers::Owner, || {
+            Ok(read()?.union(&new).map(String::as_str).collect())
+        })
     }
 }
 

@@ -124,9 +124,18 @@ impl Seek for OutputFile {
 
 /// Writes a small file whose name is Seamline's own choice, such as one in a cluster's directory, in place of any earlier one.
 pub fn write(path: &Path, text: &str, readers: Readers) -> io::Result<()> {
+    update(path, readers, || Ok(text.to_owned()))
+}
+
+/// The same for a text that is made from the earlier file. No other command writes that from the call of `make` on.
+pub fn update<E: From<io::Error>>(
+    path: &Path,
+    readers: Readers,
+    make: impl FnOnce() -> Result<String, E>,
+) -> Result<(), E> {
     let mut file = OutputFile::begin(path, readers, IfTaken::Wait, |_| io::Result::Ok(()))?;
-    file.write_all(text.as_bytes())?;
-    file.finish()
+    file.write_all(make()?.as_bytes())?;
+    Ok(file.finish()?)
 }
 
 /// Removes a file durably, if there is one.
