@@ -89,7 +89,14 @@ pub mod task {
 
 /// Threads.
 pub mod thread {
+    use std::sync::mpsc::Receiver;
     pub use std::thread::{Builder, JoinHandle};
+    use std::time::Duration;
+
+    /// What a spawned thread sends within a time. A browser's has sent all that it will.
+    pub fn receive<T>(receiver: &Receiver<T>, time: Duration) -> Option<T> {
+        receiver.recv_timeout(time).ok()
+    }
 }
 
 /// Clocks.

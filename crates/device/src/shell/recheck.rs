@@ -54,13 +54,13 @@ impl Recheck {
             sender.send(has_saved).ok();
         };
         thread::Builder::new().name("recheck".into()).spawn(sync).ok();
-        let heard = outcome.recv_timeout(ALLOWANCE);
-        if heard == Ok(true) {
+        let heard = thread::receive(&outcome, ALLOWANCE);
+        if heard == Some(true) {
             *tries = Tries::default();
             return true;
         }
         tries.spend(began, began.elapsed());
-        tries.unfinished = heard.is_err().then_some(outcome);
+        tries.unfinished = heard.is_none().then_some(outcome);
         false
     }
 }

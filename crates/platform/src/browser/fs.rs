@@ -102,9 +102,14 @@ pub fn read_dir(path: impl AsRef<Path>) -> io::Result<std::vec::IntoIter<io::Res
     Ok(Vec::from_iter(names.map(|name| Ok(DirEntry(path.as_ref().join(name))))).into_iter())
 }
 
-/// A browser charges its quota for a file's whole length.
+/// Setting a length would take quota, but no room on the disk. After a failure the file is as long as it was.
 pub fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
-    if file.length() < offset + bytes { file.set_len(offset + bytes) } else { Ok(()) }
+    const STEP_BYTES: u64 = 1 << 20;
+    let (had_bytes, end) = (file.length(), offset + bytes);
+    let zeros = vec![0; end.saturating_sub(had_bytes).min(STEP_BYTES) as usize];
+    let write = |at: u64| file.write_all_at(&zeros[..(end - at).min(STEP_BYTES) as usize], at);
+    let taken = (had_bytes..end).step_by(STEP_BYTES as usize).try_for_each(write);
+    taken.inspect_err(|_| drop(file.set_len(had_bytes)))
 }
 
 pub fn room_bytes(file: &File) -> io::Result<u64> {

@@ -30,6 +30,13 @@ pub mod process {
 
 /// The work is done before `spawn` returns.
 pub mod thread {
+    use std::sync::mpsc::Receiver;
+    use std::time::Duration;
+
+    pub fn receive<T>(receiver: &Receiver<T>, _: Duration) -> Option<T> {
+        receiver.try_recv().ok()
+    }
+
     #[derive(Default)]
     pub struct Builder;
 

@@ -18,6 +18,8 @@ use crate::volume::Volume;
 
 /// More than a first open, a move or a salvage creates without returning to the event loop.
 const SPARE_FILES: usize = 24;
+/// If Chromium finds no room for a new file's name, it finds none of the origin's files until there is some.
+const ROOM_FOR_A_NAME_BYTES: usize = 64 << 10;
 const ESTIMATE_LIFETIME: Duration = Duration::from_secs(1);
 
 thread_local!(static MOUNTS: RefCell<BTreeMap<OsString, Mount>> = RefCell::default());
@@ -110,6 +112,9 @@ impl Mount {
     async fn grow(self) {
         let folder = self.lock().folder.clone();
         while self.lock().volume.spare() < SPARE_FILES {
+            if !self.lock().volume.has_room(ROOM_FOR_A_NAME_BYTES) {
+                break;
+            }
             let number = self.lock().volume.handles();
             let Ok(file) = OpfsFile::open(&folder, number).await else { break };
             if self.lock().volume.extend(file).is_err() {

@@ -92,6 +92,14 @@ impl<H: Handle> Volume<H> {
         self.free().count()
     }
 
+    /// Whether a spare file can take some bytes now. With none to try, it says yes.
+    pub fn has_room(&mut self, bytes: usize) -> bool {
+        let Some(place) = self.free().next() else { return true };
+        let has_room = self.write(place, &vec![0; bytes], self.bytes(place)).is_ok();
+        self.empty_free_files();
+        has_room
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.pool.used_bytes()
     }

@@ -157,6 +157,16 @@ fn a_full_disk_can_still_rename_and_remove_and_so_get_room_back() {
 }
 
 #[test]
+fn a_volume_tells_whether_its_disk_has_room_and_keeps_none_of_it() {
+    let disk = Shared::default();
+    let mut volume = disk.mount().unwrap();
+    assert!(volume.has_room(100));
+    assert_eq!(volume.used_bytes(), 0);
+    disk.0.borrow_mut().is_full = true;
+    assert!(!volume.has_room(100));
+}
+
+#[test]
 fn a_file_that_is_removed_while_open_keeps_its_bytes_and_its_place_until_it_is_closed() {
     let mut volume = Shared::default().mount().unwrap();
     let (place, node) = create(&mut volume, "log").unwrap();
