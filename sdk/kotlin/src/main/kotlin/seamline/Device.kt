@@ -1,3 +1,5 @@
+@file:Suppress("NAME_SHADOWING")
+
 package seamline
 
 import java.io.File
@@ -17,7 +19,7 @@ import kotlinx.coroutines.withContext
  *
  * Lambdas run on a background thread with the device locked. Keep them short, and use their receiver, not the
  * device. If one throws, nothing is written and the caller gets its exception. Cancelling a call ends the wait,
- * and not the work: a transaction that has begun is committed.
+ * and not the work: a transaction that has begun is committed, before any later call's.
  */
 class Device private constructor(internal val raw: RawDevice) {
     /** What people call it. */
@@ -28,6 +30,8 @@ class Device private constructor(internal val raw: RawDevice) {
 
     /** The scope that every server hosts. */
     val root: Scope = raw.root()
+
+    internal val calls = CallOrder()
 
     companion object {
         /** For `nearby`: any free port, on every network that the device is on. */
@@ -81,7 +85,7 @@ class Device private constructor(internal val raw: RawDevice) {
     }
 
     /** Finishes saving what has been committed, and frees the directory, even in a cancelled coroutine. */
-    suspend fun close() = withContext(NonCancellable) { offload { raw.shutDown() } }
+    suspend fun close() = withContext(NonCancellable) { calls.ask { raw.shutDown() } }
 
     /** Runs a block and then closes the device. */
     suspend inline fun <T> use(block: (Device) -> T): T = try { block(this) } finally { close() }
@@ -103,13 +107,13 @@ class Device private constructor(internal val raw: RawDevice) {
 
     /** Like [transact] without the wait, for loading in bulk. Reads show it once it is saved: tell nobody until [Commit.saved]. */
     suspend fun <T> commit(edits: Transaction.() -> T): Commit<T> =
-        Closure { edits() }.during { Commit(raw.commit(it), it.value) }
+        Closure { edits() }.during(calls) { Commit(raw.commit(it), it.value) }
 
     /** Throws if a transaction could not be committed now, and commits nothing. */
-    suspend fun <T> rehearse(edits: Transaction.() -> T): T = Closure { edits() }.during { raw.rehearse(it); it.value }
+    suspend fun <T> rehearse(edits: Transaction.() -> T): T = Closure { edits() }.asking(calls) { raw.rehearse(it); it.value }
 
     /** Drops every memo whose name has a prefix. */
-    suspend fun forgetMemos(prefix: String) = offload { raw.forgetMemos(prefix) }
+    suspend fun forgetMemos(prefix: String) = calls.change { raw.forgetMemos(prefix) }
 
     // Reading
 
@@ -119,19 +123,19 @@ class Device private constructor(internal val raw: RawDevice) {
      * With [every], their changes may be held back for that long and sent together, which costs less.
      */
     suspend fun watch(scope: Scope, prefix: String, every: Duration? = null) =
-        offload { raw.watch(scope, prefix, every?.toJavaDuration()) }
+        calls.change { raw.watch(scope, prefix, every?.toJavaDuration()) }
 
     /** Waits until a watched prefix can be read. Only the first time needs a server. */
-    suspend fun held(scope: Scope, prefix: String) = waitFor { raw.held(scope, prefix) }
+    suspend fun held(scope: Scope, prefix: String) = calls.await { raw.held(scope, prefix) }
 
     /** Drops a shape's rows from this device. Nothing is removed anywhere else. */
-    suspend fun unwatch(scope: Scope, prefix: String) = offload { raw.unwatch(scope, prefix) }
+    suspend fun unwatch(scope: Scope, prefix: String) = calls.change { raw.unwatch(scope, prefix) }
 
     /** The shapes that it watches. */
-    suspend fun shapes(): List<Shape> = offload { raw.shapes() }
+    suspend fun shapes(): List<Shape> = calls.ask { raw.shapes() }
 
     /** Reads from one state of the view, however many keys that takes. */
-    suspend fun <T> read(reads: View.() -> T): T = Closure(mayEdit = false) { reads() }.during { raw.read(it); it.value }
+    suspend fun <T> read(reads: View.() -> T): T = Closure(mayEdit = false) { reads() }.asking(calls) { raw.read(it); it.value }
 
     /**
      * All the rows under some watched prefixes, and then those that change. Never half a group.
@@ -150,7 +154,7 @@ class Device private constructor(internal val raw: RawDevice) {
 
     /** A detached read: asks a server for rows of any scope. The answer stays out of the view. */
     suspend fun fetch(scope: Scope, keys: List<String> = emptyList(), prefixes: List<String> = emptyList()): Fetched =
-        offload { raw.fetch(scope, keys, prefixes) }
+        calls.ask { raw.fetch(scope, keys, prefixes) }
 
     // Syncing
 
@@ -158,16 +162,16 @@ class Device private constructor(internal val raw: RawDevice) {
     suspend fun status(): Status = offload { raw.status() }
 
     /** For tests: cuts the device off from every server and neighbour, or lets it connect again. */
-    suspend fun setOffline(offline: Boolean) = offload { raw.setOffline(offline) }
+    suspend fun setOffline(offline: Boolean) = calls.change { raw.setOffline(offline) }
 
     /** Takes a code from `seamline cluster revoke --on-site`, tells the neighbours, and returns the revoked device's id. */
-    suspend fun revokeOnSite(code: String): String = offload { raw.revokeOnSite(code) }
+    suspend fun revokeOnSite(code: String): String = calls.change { raw.revokeOnSite(code) }
 
     /** Waits until all that has been committed so far is on two servers. */
-    suspend fun received() = waitFor { raw.received() }
+    suspend fun received() = calls.await { raw.received() }
 
     /** Waits until it has nothing to send, and has all that its server had when this was called. */
-    suspend fun sync() = waitFor { raw.sync() }
+    suspend fun sync() = calls.await { raw.sync() }
 
     // Limits
 
@@ -177,7 +181,9 @@ class Device private constructor(internal val raw: RawDevice) {
      * With the rights in hand it needs no network. Without, it waits for a seam, by default for four seconds.
      */
     suspend fun <T> spend(needs: List<Need>, wait: Duration? = null, edits: Transaction.(List<Spent>) -> T): Outcome<T> =
-        Closure { edits(it.spent.orEmpty()) }.during { raw.spend(needs, wait?.toJavaDuration(), it).outcome(it) }
+        copying(needs) { needs ->
+            Closure { edits(it.spent.orEmpty()) }.during(calls, needs) { raw.spend(needs, wait?.toJavaDuration(), it).outcome(it) }
+        }
 
     /** Like [spend], but if no seam can be asked the lambda gets null, and [key] gets a pending row. */
     suspend fun <T> spendOrDefer(
@@ -186,8 +192,9 @@ class Device private constructor(internal val raw: RawDevice) {
         intent: ByteArray = byteArrayOf(),
         wait: Duration? = null,
         edits: Transaction.(List<Spent>?) -> T,
-    ): Outcome<T> =
-        Closure { edits(it.spent) }.during { raw.spendOrDefer(needs, wait?.toJavaDuration(), key, intent, it).outcome(it) }
+    ): Outcome<T> = copying(needs, intent) { needs, intent ->
+        Closure { edits(it.spent) }.during(calls, key) { raw.spendOrDefer(needs, wait?.toJavaDuration(), key, intent, it).outcome(it) }
+    }
 
     /**
      * Waits for a pending transaction's answer, and commits the lambda's edits with it. Call it in one loop.
@@ -200,37 +207,39 @@ class Device private constructor(internal val raw: RawDevice) {
     private val settler = Settler<Commit<*>>(this)
 
     /** Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins. */
-    suspend fun abandon(scope: Scope, key: String): Commit<Unit> = offload { Commit(raw.abandon(scope, key), Unit) }
+    suspend fun abandon(scope: Scope, key: String): Commit<Unit> = calls.change(scope to key) { Commit(raw.abandon(scope, key), Unit) }
 
     /** Its transactions that are still pending, oldest first. */
-    suspend fun pendings(): List<PendingTransaction> = offload { raw.pendings() }
+    suspend fun pendings(): List<PendingTransaction> = calls.ask { raw.pendings() }
 
     /** Gets ready to sell offline, and returns how many units of each item it then holds. */
-    suspend fun prepare(forecasts: List<Forecast>): List<Long> = offload { raw.prepare(forecasts) }
+    suspend fun prepare(forecasts: List<Forecast>): List<Long> =
+        copying(forecasts) { forecasts -> calls.change(forecasts) { raw.prepare(forecasts) } }
 
     /** Gets units to sell later, or says why not. They are never recalled, so the role must allow holds. */
-    suspend fun hold(need: Need, wait: Duration? = null): Refused? = offload { raw.hold(need, wait?.toJavaDuration()) }
+    suspend fun hold(need: Need, wait: Duration? = null): Refused? =
+        copying(need) { need -> calls.change(need) { raw.hold(need, wait?.toJavaDuration()) } }
 
     /** What it can sell right now with no network. */
-    suspend fun holdings(): List<Holding> = offload { raw.holdings() }
+    suspend fun holdings(): List<Holding> = calls.ask { raw.holdings() }
 
     /** What not to offer now: the items and seats that customers were refused, until some may be had again. */
-    suspend fun shortages(): List<Shortage> = offload { raw.shortages() }
+    suspend fun shortages(): List<Shortage> = calls.ask { raw.shortages() }
 
     /** Waits until an item, or one seat of it, is not among the [shortages]. */
     suspend fun untilWorthOffering(shortage: Shortage): Unit = waitFor { raw.untilWorthOffering(shortage) }
 
     /** Puts its unsold units of an item back on sale. */
-    suspend fun handBack(scope: Scope, item: String): Commit<Unit> = offload { Commit(raw.handBack(scope, item), Unit) }
+    suspend fun handBack(scope: Scope, item: String): Commit<Unit> = calls.change { Commit(raw.handBack(scope, item), Unit) }
 
     /** Hands back everything. Wait for [Commit.received]: no timeout ever frees a right. */
-    suspend fun endShift(): Commit<Unit> = offload { Commit(raw.endShift(), Unit) }
+    suspend fun endShift(): Commit<Unit> = calls.change { Commit(raw.endShift(), Unit) }
 
     // Stock. Only an operator may change it.
 
     /** Creates an item with a stock, or with rows of seats. Creating the same again does nothing. */
     suspend fun createItem(scope: Scope, item: String, stock: Long = 0, seats: List<List<String>> = emptyList()) =
-        offload { raw.createItem(scope, item, stock, seats) }
+        copying(seats) { seats -> calls.change(scope to item) { raw.createItem(scope, item, stock, seats) } }
 
     /** Adds units to an item. With an idempotency [key], it adds them once however often it is repeated. */
     suspend fun addStock(
@@ -239,16 +248,17 @@ class Device private constructor(internal val raw: RawDevice) {
         stock: Long = 0,
         seats: List<List<String>> = emptyList(),
         key: String? = null,
-    ) = offload { raw.addStock(scope, item, stock, seats, key) }
+    ) = copying(seats) { seats -> calls.change(scope to item) { raw.addStock(scope, item, stock, seats, key) } }
 
     /** Takes free units off sale, and with an idempotency [key] only once. Adding a withdrawn seat puts it back. */
-    suspend fun withdrawStock(units: Need, key: String? = null) = offload { raw.withdrawStock(units, key) }
+    suspend fun withdrawStock(units: Need, key: String? = null) =
+        copying(units) { units -> calls.change(units.scope to units.item) { raw.withdrawStock(units, key) } }
 
     /** Where an item's units are. Null if there is no such item. A [partial] one names silent scopes instead of failing. */
     suspend fun itemReport(scope: Scope, item: String, partial: Boolean = false): ItemReport? =
-        offload { raw.itemReport(scope, item, partial) }
+        calls.ask { raw.itemReport(scope, item, partial) }
 
     /** The same for all of a scope's items, or for those that are not wholly free. */
     suspend fun stockReport(scope: Scope, touchedOnly: Boolean = false, partial: Boolean = false): List<ItemReport> =
-        offload { raw.stockReport(scope, touchedOnly, partial) }
+        calls.ask { raw.stockReport(scope, touchedOnly, partial) }
 }

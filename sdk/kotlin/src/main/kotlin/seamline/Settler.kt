@@ -13,7 +13,7 @@ internal class Settler<T>(private val device: Device) {
 
     suspend fun next(settle: suspend () -> T): T = turn.withLock {
         if (untold == null) waitFor { device.raw.untilAnswered() }
-        val settlement = untold ?: begin(settle)
+        val settlement = untold ?: device.calls.beginChange(this, null, settle)
         untold = settlement
         settlement.join()
         untold = null

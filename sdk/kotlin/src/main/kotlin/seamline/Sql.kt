@@ -1,6 +1,7 @@
 // SQL over watched rows. See `docs/sql.md`.
 package seamline
 
+import java.math.BigInteger
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.flow
 import kotlinx.serialization.SerialName
@@ -83,13 +84,13 @@ data class Orders(
 )
 
 /** Declares a table for [sql], in place of any of that name. It stays until it is dropped. */
-suspend fun Device.declareTable(table: Table) = offload { raw.declareTable(ROW_JSON.encodeToString(table)) }
+suspend fun Device.declareTable(table: Table) = ROW_JSON.encodeToString(table).let { calls.change { raw.declareTable(it) } }
 
 /** Drops a table, if there is one. */
-suspend fun Device.dropTable(name: String) = offload { raw.dropTable(name) }
+suspend fun Device.dropTable(name: String) = calls.change { raw.dropTable(name) }
 
 /** Answers one `SELECT` from one state of the tables, with no network. Cancelling it ends the query. */
-suspend fun Device.sql(sql: String, vararg params: Any?): List<JsonObject> = rowsOf(waitFor { raw.sql(sql, jsonOf(params)) })
+suspend fun Device.sql(sql: String, vararg params: Any?): List<JsonObject> = rowsOf(calls.await { raw.sql(sql, jsonOf(params)) })
 
 /** A query's whole answer, and then each later one that differs. Each collector has its own query. */
 fun Device.liveSql(sql: String, vararg params: Any?): Flow<List<JsonObject>> = flow {
@@ -110,7 +111,7 @@ suspend fun Till.declareBooks(days: List<Name> = emptyList(), stall: Name? = nul
 
 /** A page of the orders in the tables, newest first. It needs no network. */
 suspend fun Till.orders(wanted: Orders = Orders()): OrderPage =
-    ROW_JSON.decodeFromString(waitFor { raw.orders(ROW_JSON.encodeToString(wanted)) })
+    ROW_JSON.decodeFromString(calls.await { raw.orders(ROW_JSON.encodeToString(wanted)) })
 
 @Serializable
 private class BookTables(val days: List<String>, val stall: String?, val books: List<Book>)
@@ -130,6 +131,9 @@ private fun elementOf(param: Any?): JsonElement = when (param) {
     is JsonElement -> param
     is String -> JsonPrimitive(param)
     is Boolean -> JsonPrimitive(param)
+    is BigInteger ->
+        if (param.bitLength() < Long.SIZE_BITS) JsonPrimitive(param)
+        else throw SeamlineException.InvalidArgument("an integer parameter must fit in 64 bits: pass it as text")
     is Number -> JsonPrimitive(param)
     is List<*> -> JsonArray(param.map(::elementOf))
     else -> throw SeamlineException.InvalidArgument("a parameter is text, a number, a boolean, a list or null, not ${param::class}")

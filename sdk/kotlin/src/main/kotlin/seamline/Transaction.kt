@@ -45,7 +45,7 @@ class Transaction internal constructor(loan: RawLoan) : View(loan) {
     fun put(scope: Scope, key: String, value: ByteArray) = loan.put(scope, key, value)
 
     /** Writes a register, as UTF-8. */
-    fun put(scope: Scope, key: String, value: String) = put(scope, key, value.encodeToByteArray())
+    fun put(scope: Scope, key: String, value: String) = put(scope, key, utf8Of(value))
 
     /** Writes a register in which, of writes that did not see each other, the greatest as bytes wins. */
     fun putGreatest(scope: Scope, key: String, value: ByteArray) = loan.putGreatest(scope, key, value)
@@ -75,6 +75,13 @@ class Transaction internal constructor(loan: RawLoan) : View(loan) {
     fun memo(name: String) = loan.memo(name)
 }
 
+private fun utf8Of(text: String): ByteArray =
+    try {
+        text.encodeToByteArray(throwOnInvalidSequence = true)
+    } catch (_: CharacterCodingException) {
+        throw SeamlineException.InvalidArgument("the text has half of a surrogate pair: cut text only between characters")
+    }
+
 /** The answer to a pending transaction. */
 sealed interface Settlement {
     val pending: PendingTransaction
@@ -95,11 +102,18 @@ internal fun RawGiven.settlement(): Settlement {
 internal class Closure<T>(private val mayEdit: Boolean = true, private val body: Transaction.(RawGiven) -> T) : RawClosure {
     private var result: Result<T>? = null
 
+    @Volatile private var isForbidden = false
+
     /** What the lambda returned, once it has. */
     val value: T get() = checkNotNull(result).getOrThrow()
 
     override fun run(loan: RawLoan, given: RawGiven): Boolean =
-        runCatching { Transaction(loan).body(given).also(::checkHasRun) }.also { result = it }.isSuccess
+        !isForbidden && runCatching { Transaction(loan).body(given).also(::checkHasRun) }.also { result = it }.isSuccess
+
+    /** Unless it has begun, it will not run, and its call will write nothing. */
+    fun forbid() {
+        isForbidden = true
+    }
 
     /** The edits of a coroutine that the lambda has only started would be missing, and so would those of a lazy result. */
     private fun checkHasRun(value: T) {
@@ -110,7 +124,11 @@ internal class Closure<T>(private val mayEdit: Boolean = true, private val body:
     }
 
     /** Makes the call that runs this, and throws whatever the lambda did. */
-    suspend fun <R> during(call: suspend (Closure<T>) -> R): R = offload { passTo(call) }
+    suspend fun <R> during(calls: CallOrder, subject: Any = OWN_ROWS, call: suspend (Closure<T>) -> R): R =
+        calls.change(subject, this) { passTo(call) }
+
+    /** The same, for a call that commits nothing. */
+    suspend fun <R> asking(calls: CallOrder, call: suspend (Closure<T>) -> R): R = calls.ask { passTo(call) }
 
     /** The same, for a caller that is off its app's thread already. */
     suspend fun <R> passTo(call: suspend (Closure<T>) -> R): R =

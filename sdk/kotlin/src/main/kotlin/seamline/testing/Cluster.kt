@@ -10,7 +10,6 @@ import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
 import seamline.Device
 import seamline.Scope
-import seamline.offload
 
 private val COMMAND = System.getenv("SEAMLINE") ?: "seamline"
 
@@ -54,7 +53,7 @@ class Cluster private constructor(private val directory: File, private val proce
 
     /** With up to three servers, each of these devices then has all that the others had committed. They must be online. */
     suspend fun sync(vararg devices: Device) = withContext(Dispatchers.IO) {
-        withTimeout(PATIENCE) { repeat(2) { devices.forEach { offload { it.raw.syncWithEveryHost() } } } }
+        withTimeout(PATIENCE) { repeat(2) { devices.forEach { it.calls.ask { it.raw.syncWithEveryHost() } } } }
     }
 
     /** Closes its devices, stops its servers, and deletes their data. */
