@@ -7,14 +7,14 @@ use seamline_tickets::{self as tickets, BadCode, Direction, Gate, Name, Pass, Sa
 
 use crate::device::RawDevice;
 use crate::error::{Result, invalid, signed, unsigned};
-use crate::loan::Guarded;
+use crate::queries::Collectable;
 
 /// A row can name more places than fit in memory.
 const PLACES_LISTED_MAX: usize = 10_000;
 
 /// A device at its home's gates on one day.
 #[derive(uniffi::Object)]
-pub struct RawGate(Guarded<Gate>);
+pub struct RawGate(Collectable<Gate>);
 
 /// One person's ticket.
 #[derive(uniffi::Record)]
@@ -150,7 +150,8 @@ impl RawGate {
         if items.as_ref().is_some_and(Vec::is_empty) {
             return Err(invalid("the list of items is empty: leave it out to admit to all"));
         }
-        Ok(Self(Guarded::new(Gate::new(device.device()?.clone(), day).only(items.unwrap_or_default()))))
+        let gate = Gate::new(device.device()?.clone(), day).only(items.unwrap_or_default());
+        Ok(Self(Collectable::new(gate, &device)))
     }
 
     /// Its list's rows, which the device must watch.

@@ -93,16 +93,17 @@ impl<T> Guarded<T> {
 /// Fails inside a closure, and in a child that was forked after the library was used. An SDK calls this before it waits for a call on another thread.
 #[uniffi::export]
 pub fn raw_check_unlocked() -> Result<()> {
-    let process = process::id();
-    if PROCESS
-        .compare_exchange(0, process, Ordering::Relaxed, Ordering::Relaxed)
-        .is_err_and(|it| it != process)
-    {
+    if is_forked() {
         let message = "this process was forked from one that had opened a device: fork before the first open, or spawn a new process";
         return Err(SeamlineError::Misuse(message.into()));
     }
     let message = "the device is locked while a closure runs: use what the closure is given, not the device";
     if RUNNING.get().is_some() { Err(SeamlineError::Misuse(message.into())) } else { Ok(()) }
+}
+
+pub(crate) fn is_forked() -> bool {
+    let process = process::id();
+    PROCESS.compare_exchange(0, process, Ordering::Relaxed, Ordering::Relaxed).is_err_and(|it| it != process)
 }
 
 pub(crate) fn lend(lent: &mut dyn Lendable, closure: &dyn RawClosure, given: RawGiven) -> Result<()> {

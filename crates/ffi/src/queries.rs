@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 
 use crate::device::RawDevice;
 use crate::error::Result;
-use crate::loan::{raw_check_unlocked, while_locked};
+use crate::loan::{is_forked, raw_check_unlocked, while_locked};
 use crate::rows::{Entry, entries};
 
 /// How a live query's rows differ from its last delivery.
@@ -56,6 +56,10 @@ impl<T: Send> Collectable<T> {
 impl<T: Send> Drop for Collectable<T> {
     fn drop(&mut self) {
         let value = self.value.take();
+        if is_forked() {
+            // The runtime's thread is the parent's.
+            return std::mem::forget(value);
+        }
         self.runtime.spawn(async move { drop(value) });
     }
 }

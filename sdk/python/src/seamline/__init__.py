@@ -18,3 +18,4 @@ from ._sql import Column as Column, LiveSql as LiveSql
 from ._transaction import Settlement as Settlement, Transaction as Transaction, View as View
 
 _records.show_fields()
+_records.refuse_strings_as_lists()

@@ -10,6 +10,7 @@ from ._native import seamline as native
 from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Need, PendingTransaction, Shortage
 from ._native.seamline import Refused, Salvage, Shape, Spent, Status
 from ._queries import Index, LiveQuery
+from ._records import listed
 from ._settler import Settler
 from ._sql import Column, ColumnType, LiveSql, SqlRow, as_json, column_as_json, params_as_json, rows_of
 from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
@@ -339,13 +340,6 @@ class Device:
     def stock_report(self, scope: str, *, touched_only: bool = False, partial: bool = False) -> list[ItemReport]:
         """The same for all of a scope's items, or for those that are not wholly free."""
         return wait_for(self._raw.stock_report(scope, touched_only, partial))
-
-
-def listed(names: Sequence[str]) -> list[str]:
-    """A string is a sequence of strings too, but never the one that was meant."""
-    if isinstance(names, str):
-        raise TypeError(f"give a list of names, such as [{names!r}]")
-    return list(names)
 
 
 def _outcome(raw: Any, closure: Closure[T]) -> Outcome[T]:

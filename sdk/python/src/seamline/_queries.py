@@ -1,12 +1,11 @@
 """Live queries and indexes. Each lasts until it is closed or collected."""
 
 from collections.abc import Callable, Iterable
-from concurrent.futures import CancelledError, Future
 from typing import Any, Generic, Self, TypeVar, cast
 
 from . import errors
 from ._native.seamline import Changes, Entry, RawDevice, RawIndex, RawIndexKeys, RawLiveQuery, RawLiveSql, Shape
-from ._waiting import start, wait_for
+from ._waiting import Call, wait_for
 
 Raw = TypeVar("Raw")
 Delivery = TypeVar("Delivery")
@@ -37,21 +36,18 @@ class Closeable(Generic[Raw]):
 class Deliveries(Closeable[Followed], Generic[Followed, Delivery]):
     def __init__(self, raw: Followed) -> None:
         super().__init__(raw)
-        self._delivery: Future[Any] | None = None
+        self._delivery: Call[Any] | None = None
 
     def _deliver(self, delivery: Any) -> Delivery:
         return cast(Delivery, delivery)
 
     def next(self, timeout: float | None = None) -> Delivery:
         """Waits for the next delivery. After a `TimeoutError` the same wait goes on, so nothing is lost."""
-        delivery = self._delivery = self._delivery or start(self._raw.next())
+        delivery = self._delivery = self._delivery or Call(self._raw.next())
         # `close` may have come from another thread just now, too early to see this wait.
         if self._handle is None:
             delivery.cancel()
-        try:
-            delivery.exception(timeout)
-        except CancelledError:
-            raise errors.Stopped(f"this {type(self).__name__} is closed") from None
+        delivery.wait(timeout)
         self._delivery = None
         return self._deliver(delivery.result())
 
@@ -103,7 +99,11 @@ class _IndexKeys(RawIndexKeys):
             keys = self._keys_of(entry)
             if isinstance(keys, str):
                 raise TypeError("an index function returns a list of keys, even if there is one")
-            return list(keys)
+            found = list(keys)
+            for key in found:
+                # Rust could not take anything else, nor half of a surrogate pair.
+                str.encode(key)
+            return found
         except BaseException as failure:
             self._failure = self._failure or failure
             return []

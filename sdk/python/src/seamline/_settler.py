@@ -6,7 +6,7 @@ from threading import Lock
 from typing import Any, TypeVar
 
 from ._native.seamline import RawDevice
-from ._waiting import wait_until
+from ._waiting import Failure, caught, raised, wait_until
 
 T = TypeVar("T")
 
@@ -21,14 +21,14 @@ class Settler:
         """A settlement that has begun, and that no caller has had yet."""
 
     def next(self, settle: Callable[[], Coroutine[Any, Any, T]]) -> T:
-        async def until_settled() -> asyncio.Task[T]:
+        async def until_settled() -> asyncio.Task[T | Failure]:
             if self._untold is None:
                 await self._device.until_answered()
-            self._untold = settlement = self._untold or asyncio.create_task(settle())
+            self._untold = settlement = self._untold or asyncio.create_task(caught(settle()))
             await asyncio.wait([settlement])
             return settlement
 
         with self._lock:
             settlement = wait_until(until_settled())
             self._untold = None
-        return settlement.result()
+        return raised(settlement.result())

@@ -84,15 +84,21 @@ def as_json(fields: object) -> str:
 
 
 def params_as_json(params: Sequence[object]) -> str:
-    """JSON would make text of bytes, and round an integer that SQLite cannot hold."""
+    """Only JSON's own types, since any other would become text, which SQLite puts above every number."""
     if isinstance(params, (str, bytes)) or not isinstance(params, Sequence):
         raise TypeError("give the parameters as a list, even if there is one")
-    for param in params:
-        if isinstance(param, (bytes, bytearray, memoryview)):
-            raise InvalidArgument("a parameter cannot be bytes: decode it")
-        if isinstance(param, int) and not -(2**63) <= param < 2**63:
-            raise InvalidArgument("an integer parameter must fit in 64 bits: pass it as text")
+    _check_param(list(params))
     return as_json(list(params))
+
+
+def _check_param(param: object) -> None:
+    if isinstance(param, (list, tuple, dict)):
+        for part in param.values() if isinstance(param, dict) else param:
+            _check_param(part)
+    elif isinstance(param, int) and not -(2**63) <= param < 2**63:
+        raise InvalidArgument("an integer parameter must fit in 64 bits: pass it as text")
+    elif param is not None and not isinstance(param, (str, int, float)):
+        raise InvalidArgument(f"a parameter cannot be {type(param).__name__}: give a number or text, as its column has")
 
 
 def column_as_json(column: ColumnType | Column) -> object:
