@@ -22,7 +22,7 @@ use seamline_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{Pair, PublicKey, Recoverable, SecretKey};
-use crate::{Enrolled, InvalidCredentials, legacy};
+use crate::{Enrolled, InvalidCredentials, Token, legacy};
 
 const ISSUER_PREFIX: &str = "seamline issuer 1";
 const BADGE_PREFIX: &str = "seamline badge 2";
@@ -126,6 +126,11 @@ impl Notary {
     pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
         let signature = self.key.sign(&(STATEMENT_PREFIX, purpose, statement, &self.endorsement));
         codec::encode(&(statement, &self.endorsement, signature, hint(self.key.public())))
+    }
+
+    /// Whether a token is for this device's cluster.
+    pub fn is_of_cluster(&self, token: &Token) -> bool {
+        PublicKey::of_certificate(token.root()) == Some(self.root)
     }
 
     /// Whether this cluster's authority has signed a revocation. The device may have been reinstated since.

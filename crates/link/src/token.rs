@@ -26,7 +26,7 @@ use webpki::EndEntityCert;
 use crate::deputy::Appointment;
 use crate::notary::{Badge, Endorsement, Mandate};
 use crate::signature::{Pair, PublicKey, Scalar, SecretKey};
-use crate::{Credentials, Deputy, WebUrl};
+use crate::{Deputy, WebUrl};
 
 /// Starts a token's text, and gives its format's version. It is signed with the contents, so that a token's
 /// signature can never be taken for a certificate's.
@@ -165,11 +165,6 @@ impl Token {
     /// Who the device will be.
     pub fn identity(&self) -> &Identity {
         self.shown.identity()
-    }
-
-    /// Whether it is for the cluster that made these.
-    pub fn is_of_cluster(&self, credentials: &Credentials) -> bool {
-        self.root() == credentials.root
     }
 
     /// The servers to enrol at, with their addresses.

@@ -16,6 +16,8 @@ export interface RawDevice {
 export interface Place {
   /** Makes the request that it was entered for. */
   ask<T>(ask: (request: Request) => Promise<T>): Promise<T>;
+  /** Resolves if what has been saved so far is still in the directory. If that is gone, the device ends. */
+  stillThere(): Promise<void>;
   leave(): void;
 }
 

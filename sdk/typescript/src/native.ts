@@ -1,7 +1,7 @@
 /** The way to the library in Rust: requests and their answers, events, and the closures that Rust calls back. */
 
 import { type ErrorCode, SeamlineError } from "./errors.js";
-import { type Closures, loader } from "./loader.js";
+import { type Closures, type Place, loader } from "./loader.js";
 import { Stream } from "./stream.js";
 
 type Failure = { code: ErrorCode; message: string; state?: SeamlineError["state"] };
@@ -16,7 +16,18 @@ export type Loan = <T>(call: string, fields?: object) => T;
 const READS: readonly string[] = ["read", "rehearse", "ticket"];
 
 /** The closure that is running now. A device is locked meanwhile, so a call on it would hang for ever. */
-let running: Closure<unknown> | undefined;
+let running: object | undefined;
+
+/** Runs a closure whose edits are only noted. It may no more call a device than one that Rust runs, since that would not be in its group. */
+export function whileLocked<T>(closure: () => T): T {
+  checkUnlocked();
+  running = closure;
+  try {
+    return closure();
+  } finally {
+    running = undefined;
+  }
+}
 
 /** An app's function, as Rust calls it. */
 export class Closure<T> {
@@ -40,7 +51,7 @@ export class Closure<T> {
     try {
       this.value = this.body(loan, JSON.parse(given));
       checkNotAsync(this.value);
-      return this.isForRust ? JSON.stringify(this.value) : "";
+      return this.isForRust ? toJson(this.value) : "";
     } catch (thrown) {
       this.#failure ??= { thrown };
       return undefined;
@@ -72,7 +83,7 @@ export class Native {
   readonly #listeners = new Map<Stream<any>, number | undefined>();
   #lastId = 0;
   #closing?: Promise<void>;
-  #leave?: () => void;
+  #place?: Place;
 
   get isClosed(): boolean {
     return this.#closing !== undefined;
@@ -81,9 +92,8 @@ export class Native {
   /** Makes the one request that names a directory. */
   async askAt<T>(directory: string, request: Request): Promise<T> {
     if (!loader.enter) return this.ask({ ...request, directory });
-    const place = await loader.enter(directory, request);
-    this.#leave = place.leave;
-    return place.ask((request) => this.ask<T>(request));
+    this.#place = await loader.enter(directory, request);
+    return this.#place.ask((request) => this.ask<T>(request));
   }
 
   /** Resolves once a request that reads would not block. */
@@ -112,9 +122,10 @@ export class Native {
   /** Makes a request. It has begun, and done all that takes no waiting, by the time that this returns. */
   async ask<T>(request: Request, closure?: Closure<unknown>, id = ++this.#lastId): Promise<T> {
     let answer = this.#start(id, request, closure);
-    if (!answer) {
-      if (request.call === "transact" && !closure?.hasRun) this.#queued.add(id);
-      const answered = new Promise<Answer>((resolve) => this.#waiting.set(id, resolve));
+    if (!answer || this.#place) {
+      if (!answer && request.call === "transact" && !closure?.hasRun) this.#queued.add(id);
+      let answered = new Promise<Answer>((resolve) => (answer ? resolve(answer) : this.#waiting.set(id, resolve)));
+      if (this.#place) answered = answered.then((given) => this.#place!.stillThere().then(() => given, (error: Failure) => ({ id, error })));
       this.#underWay.add(answered);
       answer = await answered;
       this.#underWay.delete(answered);
@@ -177,7 +188,7 @@ export class Native {
     // Closing ends every wait. Each still gets its true answer, since a sale may have been saved just now.
     await Promise.all(this.#underWay);
     this.#raw.free();
-    this.#leave?.();
+    this.#place?.leave();
     for (const stream of this.#listeners.keys()) stream.end();
   }
 
@@ -245,15 +256,27 @@ export function notLazy<T>(value: T): T {
 /** The longest wait that a request or a timer can have: 24 days. */
 export const WAIT_MAX_MS = 2 ** 31 - 1;
 
-/** JSON would turn a number that is not finite into `null`, which in a request means the default: for a count, 1. */
+/** JSON would make `{}` of each. */
+const EMPTIED = ["Map", "Set", "Promise"];
+const HALF_A_PAIR = /\p{Surrogate}/u;
+
+/** Refuses what JSON would drop or change. It makes `null` of NaN, which in a request means the default: for a count, 1. */
 export function toJson(whole: unknown): string {
   return JSON.stringify(whole, function (this: Record<string, unknown>, field, encoded) {
     // A date whose number is NaN has made itself `null` by now.
     const given = this[field];
     const value = classOf(given) === "Date" ? Number(given) : classOf(encoded) === "Number" ? Number(encoded) : encoded;
-    if (typeof value !== "number" || Number.isFinite(value)) return encoded;
-    throw new SeamlineError("bad_request", `${field || "the value"} is ${value}: give a finite number`);
+    const fault = HALF_A_PAIR.test(field) ? faultOf(field) : faultOf(value);
+    if (fault === undefined) return encoded;
+    throw new SeamlineError("bad_request", `${field || "the value"} ${fault}`);
   });
+}
+
+function faultOf(value: unknown): string | undefined {
+  if (typeof value === "number" && !Number.isFinite(value)) return `is ${value}: give a finite number`;
+  if (typeof value === "string" && HALF_A_PAIR.test(value)) return "has half of a surrogate pair: cut text only between characters";
+  if (typeof value === "function" || typeof value === "symbol") return `is a ${typeof value}, which this call cannot take: leave it out`;
+  return EMPTIED.includes(classOf(value)) ? `is a ${classOf(value)}, which JSON would save as {}: give a plain object or an array` : undefined;
 }
 
 function encode(request: Record<string, unknown>): string {
@@ -261,7 +284,7 @@ function encode(request: Record<string, unknown>): string {
   return toJson({ ...request, ...Object.fromEntries(endless.map((field) => [field, WAIT_MAX_MS])) });
 }
 
-function checkUnlocked(): void {
+export function checkUnlocked(): void {
   if (running) {
     throw new SeamlineError("misuse", "the device is locked while a closure runs: use what the closure is given");
   }

@@ -123,12 +123,17 @@ export async function askUnlessAborted<T>(native: Native, request: Request, { si
   }
 }
 
-/** @internal JSON would make `null` of it, which matches nothing. */
+/** @internal JSON would make `null` of what is undefined, and text of a date or a decimal. Neither matches a number. */
 export function checked(params: Params): Params {
   if (!Array.isArray(params) || params.includes(undefined)) {
     throw new SeamlineError("bad_request", "give the parameters as an array, with a value or null for each");
   }
+  if (hasOwnJson(params)) throw new SeamlineError("bad_request", "a parameter cannot be a date, a decimal or the like: give a number or text, as its column has");
   return params;
+}
+
+function hasOwnJson(value: unknown): boolean {
+  return typeof value === "object" && value !== null && ("toJSON" in value || Object.values(value).some(hasOwnJson));
 }
 
 /** @internal */

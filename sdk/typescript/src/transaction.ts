@@ -1,7 +1,7 @@
 /** What a closure is given. Each works only inside that closure. */
 
 import { SeamlineError } from "./errors.js";
-import { type Loan, checkNotAsync, notLazy, toJson } from "./native.js";
+import { type Loan, checkNotAsync, notLazy, toJson, whileLocked } from "./native.js";
 import { toHex, toUtf8 } from "./bytes.js";
 import { type AnyRows, type Key, type RawRow, Row, type Under, rowsOf } from "./rows.js";
 
@@ -148,7 +148,7 @@ export function editsOf<Rows>(body: (edits: Edits<Rows>) => void): object[] {
     if (isOver) throw new SeamlineError("misuse", "edits can be made only inside their closure");
     edits.push(edit);
   };
-  const value: unknown = body(new Edits(collect));
+  const value: unknown = whileLocked(() => body(new Edits(collect)));
   isOver = true;
   checkNotAsync(notLazy(value));
   return edits;

@@ -46,6 +46,7 @@ enum Call {
     Open(Opening),
     Salvage(Opening),
     MoveTo(Opening),
+    CheckToken { token: String },
     Close {},
 
     Read {},
@@ -152,6 +153,7 @@ impl Calls {
             |transaction: &mut Transaction<'_>| lend_transaction(id, commands, transaction, &Value::Null);
         match call {
             Call::Open(_) | Call::Salvage(_) | Call::MoveTo(_) => unreachable!("these need no open device"),
+            Call::CheckToken { token } => Ok(device.check_token(&parse(&token)?).map(done)?),
             Call::Close {} => Ok(device.close().map(done).await),
 
             Call::Read {} => device.block_until_shown().read(|view| lend_view(id, view)).map(done),

@@ -86,9 +86,13 @@ export class Connection {
   #end: Error | undefined;
   #closing: Promise<void> | undefined;
   #run: Run | undefined;
-  readonly #waiting: { resolve(run: Run): void; reject(error: Error): void }[] = [];
-  #worker: Promise<unknown> = Promise.resolve();
-  #stopWorker: (keepsStill?: boolean) => void = () => {};
+  readonly #waiting = new Set<{ resolve(run: Run): void; reject(error: Error): void }>();
+  /** The device that its first run was of. */
+  #deviceId: unknown;
+  #worker!: OwnWorker;
+  /** Resolves once that worker is gone. */
+  #workerEnded: Promise<unknown> = Promise.resolve();
+  #isOpeningFiles = false;
   #crashes = 0;
   readonly #page = crypto.randomUUID();
   readonly #tabs: BroadcastChannel;
@@ -124,11 +128,23 @@ export class Connection {
     return ++this.#lastId;
   }
 
-  /** Gives some work the run, at once if there is one. Work that has to wait for one keeps its order. */
+  /** Gives some work the run, at once if there is one. Work that has to wait for one keeps its order, and its wait has an end. */
   withRun<T>(work: (run: Run) => Promise<T>): Promise<T> {
     if (this.#end) return Promise.reject(this.#end);
     if (this.#run) return work(this.#run);
-    return new Promise((resolve, reject) => this.#waiting.push({ resolve: (run) => resolve(work(run)), reject }));
+    return new Promise((resolve, reject) => {
+      const timer = setInterval(() => {
+        // A first opening may be loading the module over a thin link, or enrolling.
+        if (this.#isOpeningFiles && this.#deviceId === undefined) return;
+        waiter.reject(new SeamlineError("unavailable", "no tab has got the device open, so nothing was done: try again, and show or close any tab that may be frozen"));
+      }, SILENCE_MAX_MS);
+      const leave = (): void => {
+        clearInterval(timer);
+        this.#waiting.delete(waiter);
+      };
+      const waiter = { resolve: (run: Run) => (leave(), resolve(work(run))), reject: (error: Error) => (leave(), reject(error)) };
+      this.#waiting.add(waiter);
+    });
   }
 
   /** Lets the calls that are under way finish, and then ends this tab's worker. */
@@ -136,8 +152,8 @@ export class Connection {
     this.#fail(new SeamlineError("closed", "the device is closed: open it again"));
     return (this.#closing ??= (async () => {
       await this.#run?.finish();
-      this.#stopWorker();
-      await this.#worker;
+      this.#worker.stop();
+      await this.#workerEnded;
       this.#run?.end("was closed");
       this.#over.abort();
       this.#tabs.close();
@@ -146,34 +162,40 @@ export class Connection {
   }
 
   /**
-   * This is the run's last chance to hand back its rights. The browser ends the worker once this returns, and nothing that the
-   * worker says can be heard before then. A page that the browser has kept may come back.
+   * This is the run's last chance to hand back its rights. Nothing that the worker says can be heard before this returns.
+   * A page that the browser has kept may come back.
    */
   #leave(): void {
     // Firefox 153 crashes the tab if it ends a worker that has a WebSocket and is using a file.
-    if (navigator.userAgent.includes("Firefox/")) return this.#stopWorker(true);
-    this.#stopWorker();
+    if (navigator.userAgent.includes("Firefox/")) return this.#worker.stop(true);
+    this.#worker.stop();
     if (this.#run && !this.#run.isOfAnotherTab) spin(LEAVING_MS);
+    // It may still be waiting for a receipt, and a page that is kept would be frozen with the device's lock.
+    this.#worker.kill();
   }
 
   #fail(error: Error): void {
     this.#end ??= error;
-    for (const { reject } of this.#waiting.splice(0)) reject(error);
+    for (const { reject } of this.#waiting) reject(error);
   }
 
   #startWorker(): void {
     let hasOpened = false;
-    const worker = startWorker(this.makeWorker, { task: "open", name: this.name, options: this.options, page: this.#page }, (message, port) => {
+    this.#isOpeningFiles = false;
+    this.#worker = startWorker(this.makeWorker, { task: "open", name: this.name, options: this.options, page: this.#page }, (message, port) => {
       hasOpened ||= message.type === "ready";
+      this.#isOpeningFiles ||= message.type === "opening";
       this.#receive(message, port);
     });
-    this.#stopWorker = worker.stop;
     const restart = (delay_ms: number): void => void setTimeout(() => this.#end ?? this.#startWorker(), delay_ms);
-    this.#worker = worker.ended.then(
+    this.#workerEnded = this.#worker.ended.then(
       () => restart(0),
       (error: Error) => {
-        if (!hasOpened) return this.#fail(error);
+        // It is refused for good if the device has been deleted.
+        if (this.#deviceId === undefined || (error as SeamlineError).code === "rejected") return this.#fail(error);
         console.error(error);
+        // What kept it from opening may pass, so only the calls that are waiting now get this answer.
+        if (!hasOpened) for (const { reject } of this.#waiting) reject(error);
         restart(Math.min(10 * 2 ** this.#crashes++, RESTART_DELAY_MAX_MS));
       },
     );
@@ -183,6 +205,10 @@ export class Connection {
     if (message.type !== "ready") return this.#run?.receive(message);
     if (message.run === this.#run?.id || this.#end) return;
     this.#run?.end("has restarted");
+    if (message.fields["id"] !== (this.#deviceId ??= message.fields["id"])) {
+      this.#fail(new SeamlineError("closed", `${this.name} was deleted or moved, and is now another device: open it again`));
+      return void this.close();
+    }
     const run = (this.#run = new Run(message.run, message.fields, port, port === this.#channel));
     // A token is for the first opening.
     this.options = undefined;
@@ -192,18 +218,27 @@ export class Connection {
     };
     // This tab's own worker has sent its last answers by the time that it is known to have ended.
     if (port === this.#channel) endOf(run.id, this.#over.signal).then(onEnd, () => {});
-    else void this.#worker.then(onEnd);
-    for (const { resolve } of this.#waiting.splice(0)) resolve(run);
+    else void this.#workerEnded.then(onEnd);
+    for (const { resolve } of this.#waiting) resolve(run);
     this.onRun(run);
   }
 }
 
-/** Has a new worker do a task. `ended` is how that went, and by then the worker is gone. */
+interface OwnWorker {
+  /** How its task went. By then it is gone. */
+  ended: Promise<unknown>;
+  /** Asks it to close the device, and then to end. */
+  stop(keepsStill?: boolean): void;
+  kill(): void;
+}
+
+/** Has a new worker do a task. */
 export function startWorker(
   makeWorker: () => Worker,
   start: { task: Task; name: string; options: object | undefined; page?: string },
   receive: (message: ToPage, port: Port) => void = () => {},
-): { ended: Promise<unknown>; stop(keepsStill?: boolean): void } {
+): OwnWorker {
+  let kill = (): void => {};
   let stop: (keepsStill: boolean) => void = () => {};
   const ended = new Promise((resolve, reject) => {
     const worker = makeWorker();
@@ -212,7 +247,7 @@ export function startWorker(
       if (error) reject(error);
       else resolve(value);
     };
-    stop = () => end();
+    stop = kill = () => end();
     worker.onerror = (event) => end(new SeamlineError("failed", `the device's worker did not start: ${event.message ?? "its script could not be loaded"}`));
     worker.addEventListener("message", ({ data }: MessageEvent<ToPage>) => {
       if (data?.type === "started") {
@@ -220,11 +255,11 @@ export function startWorker(
         stop = (keepsStill) => worker.postMessage({ type: "stop", keepsStill } satisfies ToWorker);
         worker.postMessage({ type: "start", ...start } satisfies ToWorker);
       } else if (data?.type === "ended") end(data.failure && unpackError(data.failure), data.value);
-      else if (data?.type === "crashed") end(new SeamlineError("failed", `a bug has ended the device's worker: ${data.reason}`));
+      else if (data?.type === "crashed") end(new SeamlineError("failed", `the device's worker has ended: ${data.reason}`));
       else if (data?.type) receive(data, worker);
     });
   });
-  return { ended, stop: (keepsStill = false) => stop(keepsStill) };
+  return { ended, stop: (keepsStill = false) => stop(keepsStill), kill: () => kill() };
 }
 
 function cutOff(why: string): SeamlineError {

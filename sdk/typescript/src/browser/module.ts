@@ -9,10 +9,12 @@ import { SeamlineError } from "../errors.js";
 import { type Closures, type Place, type RawDevice, install } from "../loader.js";
 import type { Request } from "../native.js";
 import load, * as wasm from "../wasm/seamline.js";
-import { escaped, folderOf, inUse, noteEnrolled, onceFree } from "./storage.js";
+import { escaped, folderOf, inUse, noteEnrolled, onceFree, presenceOf } from "./storage.js";
 import { jspi, soon } from "./suspend.js";
 
 const NOT_IN_BROWSERS = ["witness", "proxy", "nearby"];
+/** An idle device notices within this that its files are gone. */
+const PRESENCE_INTERVAL_MS = 2000;
 
 const entered = new Set<string>();
 let loading: Promise<void> | undefined;
@@ -38,7 +40,15 @@ function guarded<T>(call: () => T): T {
   } catch (error) {
     end(error);
   }
-  throw new SeamlineError("unavailable", `a bug has stopped the device, so this call may or may not have been saved: ${crash}`, "in_doubt");
+  throw stopped();
+}
+
+function stopped(): SeamlineError {
+  return new SeamlineError("unavailable", `the device has stopped, so this call may or may not have been saved: ${crash}`, "in_doubt");
+}
+
+export function loadModule(): Promise<void> {
+  return (loading ??= loadOnce());
 }
 
 async function loadOnce(): Promise<void> {
@@ -79,10 +89,13 @@ class LazyDevice implements RawDevice {
 async function enter(name: string, request: Request): Promise<Place> {
   const [refused, directory] = [NOT_IN_BROWSERS.find((option) => request[option]), escaped(name)];
   if (refused) throw new SeamlineError("bad_request", `a browser's device has no \`${refused}\`: leave that option out`);
-  await (loading ??= loadOnce());
+  await loadModule();
   if (entered.has(directory)) throw inUse(name);
   entered.add(directory);
+  let watcher: ReturnType<typeof setInterval> | undefined;
   const leave = (): void => {
+    clearInterval(watcher);
+    watcher = undefined;
     entered.delete(directory);
     guarded(() => wasm.unmount(directory));
   };
@@ -97,7 +110,17 @@ async function enter(name: string, request: Request): Promise<Place> {
       if (request["call"] === "open") await noteEnrolled(folder).catch(() => {});
       return answer;
     };
-    return { ask, leave };
+    const isPresent = presenceOf(folder);
+    const stillThere = async (): Promise<void> => {
+      const isThere = await isPresent().catch(({ message }: Error) => {
+        throw new SeamlineError("failed", `this call may or may not have been saved, since ${message}`, "in_doubt");
+      });
+      // Once it has left, the app may delete it.
+      if (!isThere && watcher) end(`the browser has deleted the files of ${name}, as when a site's data is cleared`);
+      if (crash !== undefined) throw stopped();
+    };
+    watcher = setInterval(() => stillThere().catch(() => {}), PRESENCE_INTERVAL_MS);
+    return { ask, stillThere, leave };
   } catch (error) {
     leave();
     throw error instanceof SeamlineError ? error : new SeamlineError("failed", `could not open the files of ${name}: ${error}`);

@@ -7,7 +7,7 @@
 import type { Device as InWorker } from "../device.js";
 import type { LiveQuery } from "../queries.js";
 import type { AnyRows, Key, Row, Under } from "../rows.js";
-import type { LiveSql, Params, SqlOptions, SqlRow } from "../sql.js";
+import { type LiveSql, type Params, type SqlOptions, type SqlRow, checked } from "../sql.js";
 import type * as tickets from "../tickets.js";
 import type { Transaction, View } from "../transaction.js";
 import type { Commit, Need, Refused, Salvage, Spent, Timeout, Wait } from "../types.js";
@@ -87,8 +87,19 @@ export const Device = {
       if (isRestart) onRestart?.();
       else if (!persistent) console.warn(`Seamline: ${MAY_VANISH}`);
     });
-    await connection.withRun(async () => {}).catch((error: unknown) => connection.close().then(() => Promise.reject(error)));
-    return new Target(connection).standIn(own);
+    const target = new Target(connection);
+    // The worker would see only what `toJSON` had made of a parameter.
+    for (const query of ["sql", "liveSql"]) {
+      own[query] = async (text: string, params: Params = [], ...rest: unknown[]) => target.call([query], [text, checked(params), ...rest]);
+    }
+    try {
+      // Another tab's worker was opened without this token.
+      await connection.withRun(async (run) => run.isOfAnotherTab && opening.token != null && target.call(["checkToken"], [opening.token]));
+    } catch (error) {
+      await connection.close();
+      throw error;
+    }
+    return target.standIn(own);
   },
 
   /** Whether a device of that name has enrolled here, and so needs no token. */

@@ -39,7 +39,7 @@ export interface Call {
 
 /**
  * How an object in the worker is known to a page, by the id of the call that made it. After a restart, a `stream` has missed
- * events. The others are made again, and a `handle`, which only reads, is also asked again.
+ * events. The others are made again, unless a procedure returned them, and a `handle`, which only reads, is also asked again.
  */
 export interface Kept {
   kind: "stream" | "handle" | "other";
@@ -60,7 +60,7 @@ export type ToWorker =
   | { type: "release"; run: string; target: number };
 
 export type ToPage =
-  | { type: "started" | "opened" | "pong" }
+  | { type: "started" | "opening" | "opened" | "pong" }
   | { type: "ready"; run: string; fields: Record<string, unknown> }
   | { type: "answer"; id: number; value?: unknown; kept?: Kept; failure?: Failure }
   /** These are a worker's last words, to its own page. */
@@ -77,15 +77,25 @@ export interface Recording {
 const TAG = "seamline";
 type Tagged = { row: RawRow } | { closure: Recording } | { isAborted: boolean };
 
-/** Makes a value fit for a structured clone. It honours `toJSON`, and reads through a framework's proxies, as JSON does. */
+/** Copies a value as it is now, fit for a structured clone. It honours `toJSON`, and reads through a framework's proxies, as JSON does. */
 export function pack(value: unknown, special: (value: object) => Tagged | undefined = () => undefined): unknown {
   if (value === null || (typeof value !== "object" && typeof value !== "function")) return value;
   const tagged = value instanceof Row ? { row: value.raw } : special(value);
   if (tagged) return new Map([[TAG, tagged]]);
+  const { toJSON } = value as { toJSON?: unknown };
+  // A procedure gets dates and bytes as they are.
+  if (typeof toJSON === "function" && toJSON !== Date.prototype.toJSON && !ArrayBuffer.isView(value)) {
+    const json: unknown = toJSON.call(value);
+    if (json !== value) return pack(json, special);
+  }
   if (Array.isArray(value)) return Array.from(value, (item) => pack(item, special));
-  if (classOf(value) !== "Object") return value;
-  if ("toJSON" in value && typeof value.toJSON === "function") return pack(value.toJSON(), special);
-  return mapValues(value, (field) => pack(field, special));
+  const kind = classOf(value);
+  if (typeof value === "object" && (kind === "Object" || !(kind in globalThis))) return mapValues(value, (field) => pack(field, special));
+  try {
+    return structuredClone(value);
+  } catch {
+    throw new SeamlineError("bad_request", `a ${kind || "function"} cannot pass between a page and its worker: give plain data`);
+  }
 }
 
 export function unpack(value: unknown, special: (tagged: Tagged) => unknown = () => undefined): unknown {

@@ -1,7 +1,7 @@
 /** Stand-ins on a page for objects in the worker. Every method of one is a call, and returns a promise. */
 
 import { SeamlineError } from "../errors.js";
-import { checkNotAsync, notLazy } from "../native.js";
+import { checkNotAsync, checkUnlocked, notLazy, whileLocked } from "../native.js";
 import { Edits, Transaction } from "../transaction.js";
 import type { Connection, Run } from "./connection.js";
 import { type Call, DEVICE, type Kept, type Recording, pack, unpack } from "./protocol.js";
@@ -32,12 +32,13 @@ export class Target {
 
   constructor(
     private readonly connection: Connection,
-    private readonly origin?: { id: number; kind: Kept["kind"]; run: Run; makeAgain(run: Run): Promise<unknown> },
+    private readonly origin?: { id: number; kind: Kept["kind"]; run: Run; makeAgain?: (run: Run) => Promise<unknown> },
   ) {
     if (origin) this.#noteMade({ run: origin.run });
   }
 
   async call(path: string[], given: unknown[]): Promise<unknown> {
+    checkUnlocked();
     let signal: AbortSignal | undefined;
     const parameters = pack(given, (value) => {
       if (typeof value === "function") return { closure: record(value as (transaction: object) => unknown) };
@@ -51,20 +52,17 @@ export class Target {
         return await this.connection.withRun((run) => this.#ask((askedOf = run), call, signal));
       } catch (error) {
         if (path[0] === "next" && (this.#isClosed || this.connection.isClosed)) return DONE;
+        // The worker would still answer it, to nobody, and go on from there.
+        if (path[0] === "next" && !askedOf?.isOver && (error as SeamlineError).state === "in_doubt") this.#release();
         if (!askedOf?.isOver || !this.origin || this.origin.kind === "other") throw error;
-        if (this.origin.kind === "stream") throw missedEvents();
+        if (!this.origin.makeAgain) throw ended();
       }
     }
   }
 
   close(): void {
-    const made = this.#made;
-    if (this.#isClosed || !made || !this.origin) return;
     this.#isClosed = true;
-    made.run.closers.delete(this.#close);
-    const release = (): void => made.run.post({ type: "release", run: made.run.id, target: this.origin!.id });
-    if (made.isPending) made.isPending.then(release, () => {});
-    else release();
+    this.#release();
   }
 
   /** An object on which any name that `own` lacks is a method of this one's, or leads to some. */
@@ -78,6 +76,17 @@ export class Target {
     return new Proxy(own, { get }) as T;
   }
 
+  /** Ends the object in the worker. A later call has it made again, as after a restart. */
+  #release(): void {
+    const made = this.#made;
+    if (!made) return;
+    this.#made = undefined;
+    made.run.closers.delete(this.#close);
+    const release = (): void => made.run.post({ type: "release", run: made.run.id, target: this.origin!.id });
+    if (made.isPending) made.isPending.then(release, () => {});
+    else release();
+  }
+
   async #ask(run: Run, call: Call, signal?: AbortSignal): Promise<unknown> {
     const id = this.connection.newId();
     const abort = (): void => run.post({ type: "abort", run: run.id, id });
@@ -86,15 +95,18 @@ export class Target {
       const { value, kept } = await this.#whenMade(run, () => run.ask(id, id, call));
       if (!kept) return unpack(value);
       const makeAgain = (run: Run): Promise<unknown> => this.#whenMade(run, () => run.ask(this.connection.newId(), id, call));
-      return new Target(this.connection, { id, kind: kept.kind, run, makeAgain }).#asKept(kept);
+      // A procedure may do more than make what it returns.
+      const mayRepeat = kept.kind !== "stream" && call.path[0] !== "call";
+      return new Target(this.connection, { id, kind: kept.kind, run, makeAgain: mayRepeat ? makeAgain : undefined }).#asKept(kept);
     } finally {
       signal?.removeEventListener("abort", abort);
     }
   }
 
   #whenMade<T>(run: Run, work: () => Promise<T>): Promise<T> {
+    if (this.#isClosed) throw new SeamlineError("closed", "it is closed");
     if (this.origin && this.#made?.run !== run) {
-      if (this.origin.kind === "stream") throw missedEvents();
+      if (!this.origin.makeAgain) throw ended();
       const [earlier, isPending] = [this.#made, this.origin.makeAgain(run)];
       this.#noteMade({ run, isPending });
       isPending.catch(() => this.#made?.run === run && (this.#made = earlier));
@@ -136,7 +148,7 @@ function record(closure: (transaction: object) => unknown): Recording {
     return (...parameters: unknown[]) => edit(name, parameters);
   };
   try {
-    const value = closure(new Proxy({}, { get }));
+    const value = whileLocked(() => closure(new Proxy({}, { get })));
     checkNotAsync(notLazy(value));
     return { edits, value: pack(value) };
   } finally {
@@ -144,6 +156,6 @@ function record(closure: (transaction: object) => unknown): Recording {
   }
 }
 
-function missedEvents(): SeamlineError {
-  return new SeamlineError("unavailable", "the device has restarted, so this stream has missed events: make a new one");
+function ended(): SeamlineError {
+  return new SeamlineError("unavailable", "the device has restarted or was frozen, which ends a stream, or what a procedure returned: make a new one");
 }

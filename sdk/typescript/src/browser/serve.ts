@@ -2,7 +2,7 @@
 
 import { Device } from "../device.js";
 import type { AnyRows } from "../rows.js";
-import { whenCrashed } from "./module.js";
+import { loadModule, whenCrashed } from "./module.js";
 import { type ToPage, type ToWorker, endOf, hold, names, packError, spin } from "./protocol.js";
 import { type Procedures, Session } from "./session.js";
 import { inUse } from "./storage.js";
@@ -36,10 +36,13 @@ function runErrand({ task, name, options }: Start): Promise<unknown> {
 }
 
 async function own<Rows>(start: Start, procedures: Procedures<Rows>, stopped: Promise<unknown>): Promise<void> {
+  // By its turn the site may be out of reach, or have another release. Opening tries again after a failure.
+  loadModule().catch(() => {});
   const waiting = new AbortController();
   void stopped.then(() => waiting.abort());
   try {
     await navigator.locks.request(names.ownerLock(start.name), { signal: waiting.signal }, async () => {
+      tell({ type: "opening" });
       await serveUntil(stopped, start, await Device.open<Rows>(start.name, start.options), procedures);
     });
   } catch (error) {

@@ -33,6 +33,7 @@ export class Session<Rows> {
     const reads = Object.getOwnPropertyNames(View.prototype).filter((name) => name !== "constructor");
     const read = (name: string, parameters: unknown[]): unknown => device.readAsync((view) => invoke(view, [name], parameters));
     this.#extras = {
+      checkToken: (token: string) => device.native.ask({ call: "check_token", token }),
       till: new Till(device),
       openGate: (...parameters: [string]) => Gate.open(device, ...parameters),
       view: Object.fromEntries(reads.map((name) => [name, (...parameters: unknown[]) => read(name, parameters)])),

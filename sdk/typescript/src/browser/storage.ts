@@ -5,6 +5,8 @@ import { SeamlineError } from "../errors.js";
 const NAME_LENGTH_MAX = 200;
 /** An empty file, made once the device has first opened. */
 const ENROLLED = "enrolled";
+/** Of the pool in `crates/platform/src/browser/opfs.rs`. */
+const FIRST_FILE = "0";
 
 /** What a page should tell its user where storage is not persistent. */
 export const MAY_VANISH = "This browser may delete what the device has saved. So it sells only while online, and only a receipt is final.";
@@ -22,6 +24,23 @@ export async function folderOf(name: string): Promise<FileSystemDirectoryHandle>
 
 export async function noteEnrolled(folder: FileSystemDirectoryHandle): Promise<void> {
   await folder.getFileHandle(ENROLLED, { create: true });
+}
+
+/**
+ * Gives a check of whether the folder still has a device's files, which throws if nobody can tell. Once a site's data has been
+ * cleared, Chromium lets a worker go on writing to files that are in no folder. Checks that are asked for together share one
+ * look, which begins after them.
+ */
+export function presenceOf(folder: FileSystemDirectoryHandle): () => Promise<boolean> {
+  let last: Promise<unknown> = Promise.resolve();
+  let next: Promise<boolean> | undefined;
+  const isFound = (): Promise<boolean> => folder.getFileHandle(FIRST_FILE).then(() => true, () => false);
+  const look = async (): Promise<boolean> => {
+    next = undefined;
+    // On a full disk Chromium may find no file for a while. It then makes no folder either.
+    return (await isFound()) || allFolders().then(isFound);
+  };
+  return () => (next ??= last = last.then(look, look));
 }
 
 export async function isEnrolled(name: string): Promise<boolean> {
