@@ -17,6 +17,6 @@
 No rule gets both the first column and the last, since the leader sees the same in each. The first takes two ordinary faults among thirty servers. The last takes `--accept-selling-twice`, given on the smaller side while the voters run. Requiring a majority for every force would close it, but would end the forces that the runbook allows.
 
 **Cost.** The last column is open again, as it was before K29's fix: the case `K29-minority` passed before this change, and is now expected to fail. Old voters on either side say `unknown_seat` of a seat that the forced seam has added.
-While most members are dead, a seam that has lost a host still says `none_now`, even after a force, as does the root's. The case `encore-3-majority` is expected to fail.
+While most members are dead, a seam that has lost a host still says `none_now`, even after a force, as does the root's. The case `encore-3-majority` is expected to fail. That case has since gone: [any two silent servers end `sold_out`](../decisions/one-rule-says-all.md).
 
 **Tests.** The cases `encore-3`, `encore-3-most` and `encore-3-sold-out`. The system test is as it was before K29's fix.

@@ -5,7 +5,7 @@ from cases.rig.processes import shifted_clock
 from pytest import mark
 
 
-@mark.bug("oncall-8")
+@mark.fixed("oncall-8")
 def test_a_certificate_backs_up_although_one_servers_clock_is_ahead():
     cluster = Cluster()
     cluster.must("operator", "issue", "timer", "--power", "backup", "--days", 30, "--into", "timer")

@@ -4,7 +4,7 @@ from cases.rig import BEER, CONTROL, Cluster, eventually, expect, until
 from pytest import mark
 
 
-@mark.bug("class-4")
+@mark.fixed("class-4")
 def test_a_backup_during_a_recovery_has_every_receipt_or_says_that_it_is_short() -> None:
     cluster = Cluster()
     till = cluster.device("till")

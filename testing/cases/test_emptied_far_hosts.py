@@ -2,12 +2,12 @@
 
 import time
 
-from cases.rig import BEER, CONTROL, eventually, expect, result, seat, until
-from cases.rig.regions import FLAG, REGION_A, SURVIVORS, nine_servers
+from cases.rig import BEER, CONTROL, Device, eventually, expect, result, seat, until
+from cases.rig.regions import FLAG, REGION_A, SURVIVORS, lose_region, nine_servers, three_regions
 from pytest import mark
 
 
-@mark.bug("platter-2")
+@mark.fixed("platter-2")
 def test_a_release_waits_for_a_parked_sale_that_an_emptied_far_host_has_forgotten() -> None:
     cluster = nine_servers(is_proxied=True)
     cluster.office(arena=["14C"])
@@ -35,3 +35,36 @@ def test_a_release_waits_for_a_parked_sale_that_an_emptied_far_host_has_forgotte
     cluster.wait_until_well()
     until(lambda: first["sale"] in cluster.confirmed(), 1)
     expect(not second, "a seat whose sale had a receipt was listed as unsold and released, and has two buyers")
+
+
+def broken_sales(reader: Device) -> list[str]:
+    books = reader.attempt("audit", site="north", day="fri", detached=True, timeout_ms=5000).get("sales", [])
+    return [it["sale"] for it in books if "broken" in (it["order"] or {})]
+
+
+@mark.fixed("mesa-5")
+def test_a_parked_refund_waits_for_its_sale_after_the_far_host_has_lost_its_disk() -> None:
+    cluster, _ = three_regions()
+    desk, west = cluster.device("supervisor", "desk"), cluster.device("operator", "west", "west")
+    desk.ask("watch_orders", day="fri")
+    desk.sync()
+    time.sleep(3)
+    lose_region(cluster)
+    first = desk.sell(0, BEER)
+    until(lambda: desk.has_receipt(first["group"]))
+    cluster.network.split({4, 5, "desk"}, {6, 7, 8, 9, "west"})
+    sale, last = desk.sell(1, BEER), desk.sell(2, BEER)
+    until(lambda: desk.has_receipt(last["group"]))
+    cluster.kill(5)
+    if CONTROL:
+        cluster.kill(4)
+        cluster.start(4)
+    else:
+        cluster.empty_disk(4)
+    cluster.network.split()
+    refund = desk.ask("refund", sale=sale["sale"])
+    until(lambda: desk.has_receipt(refund["group"]))
+    desk.offline()
+    cluster.start(*REGION_A)
+    until(lambda: cluster.serves(*REGION_A))
+    expect(not eventually(lambda: broken_sales(west), 30, 1), "a refund shows without its sale, which is parked on a server that is down")

@@ -200,18 +200,29 @@ def sell_out_and_kill(*dead):
             for scope in "tour", "north":
                 expect(can_force(cluster, scope), f"{scope} cannot be forced")
             cluster.must("cluster", "replace", 2)
+    return cluster, office
+
+
+@mark.fixed("encore-3-sold-out")
+def test_a_sold_out_item_says_so_while_one_server_is_dead():
+    _, office = sell_out_and_kill(3)
     expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
 
 
 @mark.fixed("encore-3-sold-out")
 @mark.parametrize("dead", [[3, 5], [2, 3]])
-def test_a_sold_out_item_says_so_while_two_servers_are_dead(dead):
-    sell_out_and_kill(*dead)
-
-
-@mark.bug("encore-3-majority")
-def test_so_it_does_while_most_are():
-    sell_out_and_kill(2, 3, 5)
+def test_with_two_dead_it_says_none_now_until_they_are_shut_out(dead):
+    """The two may have given its refund a receipt."""
+    cluster, office = sell_out_and_kill(*dead)
+    if not CONTROL:
+        until(lambda: result(office.offer(2, line("cap"))) in ("none_now", "sold_out"), 1)
+        answers = {result(office.offer(2, line("cap"))) for _ in range(20)}
+        expect(answers == {"none_now"}, f"customers hear {answers}")
+        for number in dead:
+            if number != 2:
+                cluster.must("cluster", "replace", number)
+            cluster.must("cluster", "shut-out", number, "--accept-refusing-tickets")
+    expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
 
 
 @mark.fixed("encore-3-most")

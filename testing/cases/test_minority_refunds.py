@@ -24,13 +24,13 @@ def refunded_in_a_region_that_is_cut_off() -> tuple[Cluster, Device]:
     return cluster, office
 
 
-@mark.bug("shop-1")
+@mark.fixed("shop-1")
 def test_an_item_is_not_sold_out_once_its_refund_has_a_receipt() -> None:
     _, office = refunded_in_a_region_that_is_cut_off()
     expect(not eventually(lambda: result(office.offer(2, CAP)) == "sold_out", 5, 0.5), "a refunded cap is sold out")
 
 
-@mark.bug("shop-1")
+@mark.fixed("shop-1")
 def test_a_pending_sale_is_not_declined_as_sold_out_after_that_receipt() -> None:
     cluster, office = refunded_in_a_region_that_is_cut_off()
     pending = office.offline().pend(2, CAP)

@@ -26,13 +26,13 @@ def refunded_behind_a_cut() -> tuple[Cluster, Device]:
     return cluster, till
 
 
-@mark.bug("units-2")
+@mark.fixed("units-2")
 def test_a_seat_is_not_taken_while_silent_servers_have_its_refund() -> None:
     _, till = refunded_behind_a_cut()
     expect(not eventually(lambda: result(till.offer(3, SEAT)) == "seat_taken", 5, 0.5), "a refunded seat is taken")
 
 
-@mark.bug("units-2")
+@mark.fixed("units-2")
 def test_a_pending_sale_waits_for_the_refund_that_they_have() -> None:
     cluster, till = refunded_behind_a_cut()
     pending = till.offline().pend(3, SEAT)
@@ -43,7 +43,7 @@ def test_a_pending_sale_waits_for_the_refund_that_they_have() -> None:
     expect(answer == "confirmed", f"after a refund's receipt, a pending sale of its seat ends as {answer}")
 
 
-@mark.bug("units-3")
+@mark.fixed("units-3")
 def test_a_seat_is_not_taken_while_its_refund_is_behind_a_sites_backlog() -> None:
     cluster = Cluster(is_proxied=True, regions="aaabbb", tour=[1, 2, 3], north=[4, 5, 6], south=[1, 2, 3])
     office = cluster.device("operator", "office", "south")

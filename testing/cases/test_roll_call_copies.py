@@ -27,7 +27,7 @@ def give_up_with_a_till_away() -> tuple[Cluster, Device, str]:
     return cluster, till, str(sale["sale"])
 
 
-@mark.bug("shop-2")
+@mark.fixed("shop-2")
 def test_an_export_during_the_roll_call_has_every_receipt_or_fails() -> None:
     cluster, _, sale = give_up_with_a_till_away()
     if cluster.command("export", "north", "--orders", "orders.jsonl").worked:
@@ -35,7 +35,7 @@ def test_an_export_during_the_roll_call_has_every_receipt_or_fails() -> None:
         expect(sale in exported, "an export with no flag lacks a sale that had a receipt, and says nothing")
 
 
-@mark.bug("shop-2")
+@mark.fixed("shop-2")
 def test_a_backup_during_the_roll_call_has_every_receipt_or_says_that_it_is_short() -> None:
     cluster, till, sale = give_up_with_a_till_away()
     worked, said = cluster.command("backup", "tour.backup")

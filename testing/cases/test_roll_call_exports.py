@@ -7,7 +7,7 @@ from cases.rig.regions import GIVE_UP, REGION_A, SURVIVORS, lose_region, three_r
 from pytest import mark
 
 
-@mark.bug("far-9")
+@mark.fixed("far-9")
 @mark.parametrize("words", [("backup", "fri.backup"), ("export", "north", "--orders", "orders.csv")], ids=["backup", "export"])
 def test_no_file_passes_for_whole_while_a_lost_regions_tills_are_awaited(words: tuple[str, ...]) -> None:
     cluster, till = three_regions()

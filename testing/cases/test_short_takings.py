@@ -2,7 +2,7 @@
 
 import time
 
-from cases.rig import BEER, CONTROL, Cluster, Device, expect
+from cases.rig import BEER, CONTROL, Cluster, Device, expect, until
 from pytest import mark
 
 
@@ -17,9 +17,29 @@ def sold_in_a_region_that_is_cut_off() -> tuple[Cluster, Device, Device]:
     return cluster, till, desk
 
 
-@mark.bug("shop-3")
-def test_a_sites_takings_have_every_payment_that_has_a_receipt_or_fail() -> None:
+@mark.fixed("shop-3")
+def test_a_sites_takings_have_every_payment_that_has_a_receipt_or_say_that_they_are_short() -> None:
     _, _, desk = sold_in_a_region_that_is_cut_off()
-    takings = desk.attempt("takings", day="fri", site="north")
-    is_told = "error" in takings or any(word in takings for word in ("missing", "partial", "short"))
-    expect(is_told or takings["total"] == BEER["price"], f"a payment has its receipt, and the site's takings are {takings.get('total')}")
+    takings = desk.ask("takings", day="fri", site="north")
+    is_whole = takings["total"] == BEER["price"]
+    expect(takings.get("short", False) != is_whole, f"a payment has its receipt, and the site's takings are {takings}")
+
+
+@mark.fixed("shop-3")
+def test_so_do_the_consoles() -> None:
+    cluster, _, _ = sold_in_a_region_that_is_cut_off()
+    until(lambda: not cluster.console("/api/trade?site=north")["coverage"]["searching"], 1)
+    if not CONTROL:
+        expect(cluster.console("/api/trade?site=north").get("short") == ["north"], "one side's takings pass for whole")
+        cluster.heal()
+    until(lambda: cluster.console("/api/trade?site=north").get("short") == [], 1)
+
+
+@mark.fixed("shop-3")
+def test_a_site_with_no_uplink_gets_its_takings() -> None:
+    cluster = Cluster(is_proxied=True, north=[4, 5, 6], regions="aaabbb")
+    desk = cluster.device("supervisor", "desk")
+    cluster.split([1, 2, 3], [4, 5, 6, "desk"])
+    desk.sell(1, BEER)
+    takings = desk.sync().ask("takings", day="fri", site="north")
+    expect((takings["total"], takings.get("short")) == (BEER["price"], True), f"its takings are {takings}")

@@ -36,7 +36,7 @@ def refunded_in_the_last_moments() -> tuple[Cluster, Device, Device]:
     return cluster, office, desk
 
 
-@mark.bug("class-1")
+@mark.fixed("class-1")
 def test_no_pending_sale_is_declined_as_sold_out_while_a_lost_regions_refund_is_awaited() -> None:
     _, office, desk = refunded_in_the_last_moments()
     pending = office.offline().pend(2, CAP)

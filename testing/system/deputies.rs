@@ -5,7 +5,7 @@ use std::time::Duration;
 use seamline_core::{DeviceId, Dot, Format, ServerId, ServerInfo, WriterId};
 use seamline_link::{Deputy, Dialer, LinkError, Power, Receiver, Sender};
 use seamline_server::{
-    AccessOrder, Census, DeviceCall, Inquiry, OperatorAnswer, OperatorCall, Order, Ruling, UpgradeStep,
+    AccessOrder, DeviceCall, Inquiry, OperatorAnswer, OperatorCall, Order, Ruling, Survey, UpgradeStep,
 };
 
 use crate::harness::*;
@@ -63,7 +63,7 @@ fn calls(deputy: &Deputy) -> Vec<(OperatorCall, Option<Power>)> {
     ];
     let root = [order(Order::AddScope(north(), Vec::new())), access(AccessOrder::SetRoles(Vec::new()))];
     let mut calls = Vec::from_iter(look.map(|call| (call, Some(Power::Look))));
-    calls.push((OperatorCall::Backup(Census::request()), Some(Power::Backup)));
+    calls.push((OperatorCall::Backup(Survey::request()), Some(Power::Backup)));
     calls.extend(run.map(|call| (call, Some(Power::Run))));
     calls.extend(root.map(|call| (call, None)));
     calls

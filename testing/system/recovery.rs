@@ -114,6 +114,8 @@ async fn a_backup_that_was_taken_during_a_recovery_still_waits_for_a_revoked_til
     cluster.order("revoke till").await;
     restore(&mut cluster, "older").await;
     until_recovery(&cluster, "open", &["till: absent"]).await;
+    // The next is short, and would not replace it.
+    fs::remove_file(cluster.path("backup.bin")).unwrap();
     back_up(&cluster).await;
     restore(&mut cluster, "old").await;
     until_recovery(&cluster, "open", &["till: absent"]).await;

@@ -58,6 +58,7 @@ pub fn takings(takings: &Takings) -> Value {
     json!({
         "currency": takings.currency, "total": takings.total(), "tips": takings.tips(), "tax": takings.tax(),
         "taxes": takings.taxes, "takings": list(&takings.sums, sum), "unreadable": takings.unreadable,
+        "short": takings.is_short,
     })
 }
 

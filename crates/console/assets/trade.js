@@ -79,7 +79,7 @@ function salesChart({ axis, points, total, coverage, archived, currency }, filte
   ];
 }
 
-function takingsChart({ axis, points, total, coverage, archived, misdated, unreadable, currency, currencies }, filter) {
+function takingsChart({ axis, points, total, coverage, archived, misdated, unreadable, short, currency, currencies }, filter) {
   const series = [{ tone: "takings", values: points.map((point) => point.takings) }];
   return [
     ...headline("Takings", filter, money(total.takings, currency), soFar(coverage) ?? withoutArchived(archived) ?? "after refunds"),
@@ -87,6 +87,7 @@ function takingsChart({ axis, points, total, coverage, archived, misdated, unrea
     note(`In each ${SPANS[filter.span][1]}. ${soFar(coverage) ? "" : `The ledger was read ${ago(coverage.age_ms)}.`}`),
     archivedNotes({ archived, currency }),
     (total.tips !== 0 || total.tax !== 0) && note(`That includes ${money(total.tax, currency)} of tax. Tips come to ${money(total.tips, currency)} more.`),
+    leftOut("Short: payments with receipts may be missing for", short),
     leftOut("Shown apart: payments in", currencies.filter((other) => other !== currency).map(currencyName)),
     misdated > 0 && make("p.note.warn", `Left out: ${counted(misdated, "payment")} dated in the future. A till’s clock is wrong.`),
     unreadable > 0 && make("p.note.warn", `Left out: ${counted(unreadable, "row")} that no honest till wrote.`),

@@ -87,6 +87,8 @@ pub struct Trade {
     pub misdated: u64,
     /// How many rows make no sense, and are left out.
     pub unreadable: u64,
+    /// The sites whose ledgers may lack payments that have receipts.
+    pub short: Vec<Scope>,
     /// Which ledgers have been read, and when.
     pub coverage: Coverage,
 }
@@ -157,6 +159,7 @@ pub(crate) struct Tallies {
 struct Ledger {
     tallies: BTreeMap<Option<Currency>, Tally>,
     unreadable: u64,
+    is_short: bool,
 }
 
 /// The payments in one currency.
@@ -229,8 +232,10 @@ impl Console {
         let tag = device.map(DeviceId::tag);
         let prefix = Books { site: scope, day: None }.ledger().prefix;
         let sieve = Sieve::KeyContains(tag.clone().unwrap_or_default());
-        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
-        let mut tally = Ledger::default();
+        let search = Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX };
+        let cuts = self.cut_with_all_receipts(scope).await?;
+        let mut tally = Ledger { is_short: cuts.is_none(), ..Ledger::default() };
+        let mut walker = Walker::after(search, &cuts.unwrap_or_default());
         loop {
             self.surveys.until_looked_at().await;
             let turn = self.tallies.pace.lock().await;
@@ -372,6 +377,7 @@ impl Trade {
             latest,
             misdated: tallies().map(|(_, (_, tally))| tally.misdated).sum(),
             unreadable: ledgers.iter().map(|(_, ledger)| ledger.unreadable).sum(),
+            short: ledgers.iter().filter(|(_, it)| it.is_short).map(|&(site, _)| site).collect(),
             coverage,
         }
     }

@@ -7,10 +7,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use seamline_core::Position;
 use seamline_core::protocol::KeyedRow;
+use seamline_core::receipts::Whose;
+use seamline_core::{Position, Scope};
 use seamline_server::{Finding, Inquiry, Search, Stride};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Console, Error};
 
@@ -19,6 +20,8 @@ const LIVE_STEPS_MAX: usize = 16;
 /// How long the hosts have to catch up with the cuts that a walk must include.
 const PATIENCE: Duration = Duration::from_secs(3);
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// A page is drawn without a census that takes longer.
+const CENSUS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Walker {
     /// None at the end.
@@ -36,6 +39,24 @@ impl Console {
     /// How many rows its searches have gone through so far.
     pub fn rows_walked(&self) -> u64 {
         self.rows_walked.load(Ordering::Relaxed)
+    }
+
+    /// A cut with all that a home's devices have receipts for, if one of its hosts soon has one.
+    pub(crate) async fn cut_with_all_receipts(&self, home: Scope) -> Result<Option<Cuts>, Error> {
+        let (name, hosts) = (RandomState::new().hash_one(()), self.roll_call().await?.hosts(home)?);
+        let census = async {
+            for host in hosts {
+                let ask = || self.lines.inquire(host, Inquiry::Receipts(name, Whose::DevicesOf(home)));
+                while let Ok(Finding::Receipts(verdict)) = ask().await {
+                    match verdict {
+                        Some(verdict) => return verdict.ok(),
+                        None => sleep(ASK_INTERVAL / 2).await,
+                    }
+                }
+            }
+            None
+        };
+        Ok(timeout(CENSUS_PATIENCE, census).await.ok().flatten().map(|cut| Cuts(vec![cut])))
     }
 }
 

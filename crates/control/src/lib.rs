@@ -14,9 +14,9 @@ mod placement;
 mod retention;
 
 pub use backup::{
-    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, Extent,
-    GroupsPage, Heritage, Irreplaceable, Label, NotedChange, OperatorChange, Partial, Piece, Reach, Records,
-    RowsPage, Shortfall, Stage, genesis, keep_own_scopes, list,
+    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Course, Extent, GroupsPage,
+    Heritage, Irreplaceable, Label, NotedChange, OperatorChange, Partial, Piece, Reach, Records, RowsPage,
+    Shortfall, Stage, Survey, genesis, keep_own_scopes, list,
 };
 #[cfg(feature = "rocksdb")]
 pub use backup::{Packed, Scratch, Writer, verify_backup};

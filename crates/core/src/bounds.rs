@@ -107,6 +107,7 @@ impl ToServer {
             | Self::Clock(_)
             | Self::Consult(..)
             | Self::HearAll(..)
+            | Self::HearAllOrFail(..)
             | Self::LeasesEnded(_)
             | Self::Piece(_)
             | Self::Cancel(..) => Ok(()),

@@ -1,4 +1,4 @@
-//! The one rule by which anybody knows that they have all that had a receipt.
+//! What it takes to have all that had a receipt. Only a server's census may say that it does.
 //!
 //! A group with a receipt is in the logs of two servers: a host of its device's home, and any other. So whoever has all that
 //! the members' logs hold can do without one member, and not without two. A server that was removed and not shut out may be
@@ -42,6 +42,15 @@ pub enum Shortfall {
     /// These hosts of the edits' home are in touch. Since format 36.
     #[error("servers {} are in touch, but have yet to merge edits that were parked while a region was down", list(.0))]
     Parked(Vec<ServerId>),
+    /// What only that region had received is now on devices alone. Since format 37.
+    #[error("{scope} waits for the devices of region {region}, which may have its last sales and refunds")]
+    #[allow(missing_docs, reason = "the message explains them")]
+    RollCall { scope: Scope, region: String },
+    /// So is what was received after the backup. It is given last, so the cut has all that any server has. Since format 37.
+    #[error(
+        "the cluster is recovering from a restore, and devices may have received edits that no server has"
+    )]
+    Recovering,
 }
 
 /// Which servers' logs somebody has all of.
@@ -81,22 +90,43 @@ pub fn list(names: &[impl ToString]) -> String {
 
 impl Shortfall {
     /// What an operator can do about it.
-    pub fn remedy(&self) -> &'static str {
+    pub fn remedy(&self) -> String {
         match self {
             Self::Silent(_) | Self::Unrepaired(..) | Self::Removed(_) => {
                 "Try again once they are in touch. If one is gone for good, start it with an empty disk, or \
                 `seamline cluster replace` it and then `shut-out` it. If a whole region is, use `seamline cluster give-up-region`"
+                    .into()
             }
             Self::Parked(_) => {
                 "KEEP those disks, and try again. If that region was given up, the edits wait for its devices, which \
                 `seamline cluster give-up-region` lists"
+                    .into()
             }
+            Self::RollCall { region, .. } => format!("`seamline cluster give-up-region {region}` lists them"),
+            Self::Recovering => "`seamline cluster recovery` lists them".into(),
         }
+    }
+
+    /// The servers whose logs are not known to be in the cut.
+    pub fn unheard(&self) -> Vec<ServerId> {
+        match self {
+            Self::Silent(servers) | Self::Removed(servers) => servers.clone(),
+            Self::Unrepaired(silent, _) => vec![*silent],
+            Self::Parked(_) | Self::RollCall { .. } | Self::Recovering => Vec::new(),
+        }
+    }
+
+    /// Whether it lasts until devices have called, so that no wait for servers would end it.
+    pub fn awaits_devices(&self) -> bool {
+        matches!(self, Self::RollCall { .. } | Self::Recovering)
     }
 
     /// The nearest that a program of some format can read.
     pub fn readable_at(self, format: Format) -> Self {
         match self {
+            Self::RollCall { .. } | Self::Recovering if format < Format::V37 => {
+                Self::Parked(Vec::new()).readable_at(format)
+            }
             Self::Parked(hosts) if format < Format::V36 => Self::Silent(hosts),
             other => other,
         }

@@ -71,6 +71,9 @@ pub struct Takings {
     /// The tax that the total includes, and the same by rate.
     pub tax: i64,
     pub taxes: Vec<Tax>,
+    /// Whether a site's may lack payments that have receipts, as while its uplink or a region is down.
+    #[uniffi(default = false)]
+    pub short: bool,
 }
 
 /// Some payments, added up.
@@ -358,6 +361,7 @@ impl From<tickets::Takings> for Takings {
             tax: takings.tax().0,
             taxes: taxes(&takings.taxes),
             unreadable: signed(takings.unreadable),
+            short: takings.is_short,
             sums: takings.sums.into_iter().map(sum).collect(),
         }
     }

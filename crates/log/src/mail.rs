@@ -120,6 +120,8 @@ pub struct LogSummary {
     pub(crate) condition: Condition,
     pub(crate) peers: Peers,
     pub(crate) held: Frontier,
+    /// Whatever is held beyond both this and the store's cut is an empty batch.
+    pub(crate) filled: Frontier,
     /// What of the floor no batch beyond it needs in order to be read.
     pub(crate) spent: Frontier,
     pub(crate) caught_up_with: BTreeSet<ServerId>,

@@ -64,6 +64,8 @@ pub(super) struct OwnLane {
     last_news: Option<Position>,
     /// The same for its last that may have a grant for a till here.
     last_grant: Option<Position>,
+    /// Each lane's last batch that has groups, or was skipped, of those that the recovered state lacked.
+    pub filled: Frontier,
 }
 
 impl OwnLane {
@@ -84,6 +86,7 @@ impl OwnLane {
             credit: CauseCredit::new(tuning.causes_bytes),
             last_news: None,
             last_grant: None,
+            filled: Frontier::default(),
         }
     }
 
@@ -103,6 +106,7 @@ impl OwnLane {
         let may_have_grant = batch.may_have_grant_for(me, topology);
         self.last_news = is_news.then_some(*position).or(self.last_news);
         self.last_grant = may_have_grant.then_some(*position).or(self.last_grant);
+        self.filled.extend((contents.groups > 0).then_some(*position));
         self.unnamed.push(Cause {
             position: *position,
             bytes: weight(batch, state),
@@ -136,6 +140,7 @@ impl OwnLane {
                 batch: None,
             });
         }
+        self.filled.extend(skipped.iter().copied());
         self.last_news = skipped.last().copied().or(self.last_news);
         true
     }
@@ -234,6 +239,7 @@ impl OwnLane {
         let position = self.next_position();
         self.sealed_number = position.number;
         self.sealed_at = now;
+        self.filled.extend((contents.groups > 0).then_some(position));
         self.credit.on_sealed(position, causes_bytes, self.unnamed.bytes());
         let bytes = contents.bytes as usize + causes_bytes;
         let batch = Arc::new(Batch { position, after: after.positions().collect(), contents });

@@ -11,7 +11,7 @@ use futures::future::{join_all, select_ok};
 use seamline_console::Console;
 use seamline_core::erasure::{Erasure, RECORD_PREFIX};
 use seamline_core::protocol::{Page, Read, ReadError};
-use seamline_core::receipts::Whose;
+use seamline_core::receipts::{Shortfall, Whose};
 use seamline_core::{DeviceId, Dot, Entry, Format, Position, Row, Scope, ServerId, ServerInfo, Topology};
 use seamline_link::{Activity, AddressBook, Dialer, LinkError, Proxy, Receiver, Sender};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
@@ -299,6 +299,32 @@ impl<'a> Operator<'a> {
             );
         }
         Ok(Ok(()))
+    }
+
+    /// The same for a step that a recovery may be waiting for. While one is open, it gets only all that servers have.
+    pub async fn hear_all_servers(&mut self, whose: Whose) -> Result<Result<(), ReadError>> {
+        let started = Instant::now();
+        loop {
+            let outcome = self.hear_all_receipts(whose).await?;
+            if outcome != Err(ReadError::Unheard(Shortfall::Recovering)) {
+                return Ok(outcome);
+            }
+            let Switchboard { line, cuts, silence_max, .. } = &mut self.switchboard;
+            let call = OperatorCall::Inquiry(Inquiry::Cut(Vec::new()));
+            let answer =
+                line.as_mut().expect("an answer leaves its line open").ask(&call, *silence_max).await;
+            if let Ok(OperatorAnswer::Inquiry(Finding::Cut { at: Some(cut), .. })) = answer {
+                cuts.extend((!cuts.contains(&cut)).then_some(cut));
+                return Ok(Ok(()));
+            }
+            *line = None;
+            ensure!(started.elapsed() < PATIENCE, "no server has named its cut: run this again");
+        }
+    }
+
+    /// The name under which servers take a census for this command.
+    pub fn census(&self) -> u64 {
+        self.census
     }
 
     /// Asks a host about the devices of one home.

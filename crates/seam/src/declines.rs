@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use seamline_cluster::{Current, SessionId, Tuning};
+use seamline_cluster::{Current, SessionId};
 use seamline_core::rights::{Claim, ClaimId, Refusal, Slice};
 use seamline_core::{Moment, fail_point};
 use seamline_store::disk::Result;
@@ -20,80 +20,85 @@ use seamline_store::disk::Result;
 use super::clients::Customer;
 use super::refunds::{PASSAGE_TIME, ReadRow, Refunds};
 
-/// Any more pending sales are put off, and ask again.
-const HELD_MAX: usize = 1 << 14;
-/// How many refused claims are remembered, and for how long. One that is forgotten only waits again.
+/// However soon a census ends, a home whose leader has just failed gets so long to tell of its refunds.
+const DECLINE_WAIT_MIN: Duration = Duration::from_millis(1500);
+/// How many claims are remembered, and for how long. One that is forgotten only waits again.
 const REMEMBERED_MAX: usize = 1 << 16;
 const REMEMBERED_TIME: Duration = Claim::TIME_MAX.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Declines {
-    /// The pending sales whose shortages wait for word of a stuck refund, by when they are due.
-    held: BTreeMap<(Moment, SessionId, ClaimId), (Customer, Refusal)>,
-    /// When the first copy came, of each pending sale's claim that has met a shortage.
-    first_taken_at: BTreeMap<(SessionId, ClaimId), Moment>,
-    /// The same claims, in the order in which they were refused.
+    /// The pending sales' claims that have come lately.
+    claims: BTreeMap<(SessionId, ClaimId), Copies>,
+    /// The same claims, in the order in which they came.
     remembered: VecDeque<(Moment, (SessionId, ClaimId))>,
 }
 
+/// When a claim's first copy came, and its first that met a shortage.
+struct Copies {
+    first_at: Moment,
+    first_refused_at: Option<Moment>,
+}
+
 impl Declines {
-    /// The refusal to send now. None if it is held until [`Self::pop_due`], or is left to the claim's next copy.
+    /// Call it for each copy of a claim that a till sends.
+    pub fn note_copy(&mut self, session: SessionId, claim: &Claim, now: Moment) {
+        if claim.is_pending {
+            self.remember((session, claim.id), now, now);
+        }
+    }
+
+    /// The refusal to send now. None if it is left to the claim's next copy.
     pub fn judge(
         &mut self,
         (customer, seams_refusal): (&Customer, Refusal),
         (refunds, read): (&mut Refunds, ReadRow<'_>),
-        tuning: &Tuning,
         current: &Current,
     ) -> Result<Option<Refusal>> {
         let Customer { session, claimant, claim, taken_at } = customer;
         let may_decline = claim.is_pending && seams_refusal.is_shortage();
-        let first_taken_at = if may_decline { self.remember(current.now, customer) } else { *taken_at };
+        let (first_at, first_refused_at) = if may_decline {
+            let copies = self.remember((*session, claim.id), *taken_at, current.now);
+            (copies.first_at, *copies.first_refused_at.get_or_insert(*taken_at))
+        } else {
+            (*taken_at, *taken_at)
+        };
         let mut refusal = refunds.amend((claim, *taken_at), seams_refusal, read)?;
         if may_decline
             && refusal == Refusal::Unavailable
             && !fail_point!("endless-refunds-keep-sales-pending")
-            && !refunds.was_any_stuck(claim, first_taken_at..current.now, read)?
+            && !refunds.was_any_stuck(claim, first_refused_at..current.now, read)?
         {
-            if *taken_at < first_taken_at + PASSAGE_TIME {
+            if *taken_at < first_refused_at + PASSAGE_TIME {
                 return Ok(None);
             }
             refusal = Refusal::NoneNow;
         }
         let scope = Slice::parse_name(&claim.item).map_or(claim.scope, |(root, _)| root);
         let is_sites_own = scope == claimant.home && scope != current.topology.root;
-        if refusal.is_shortage() && refunds.stranded.at_silent_sites.may_be_any() {
+        if refusal.is_shortage() && refunds.stranded.may_be_any() {
             let is_put_off = claim.is_pending && !is_sites_own;
             return Ok(Some(if is_put_off { Refusal::Unavailable } else { Refusal::NoneNow }));
-        } else if !refusal.is_shortage() || is_sites_own {
+        } else if !refusal.is_shortage() || (is_sites_own && !refusal.is_sold()) {
             return Ok(Some(refusal));
         }
-        let due_at = first_taken_at + tuning.peer_timeout * 3 / 2;
-        if !claim.is_pending || due_at <= current.now {
-            return Ok(Some(refusal));
-        } else if self.held.len() >= HELD_MAX {
-            return Ok(Some(Refusal::Unavailable));
-        }
-        self.held.insert((due_at, *session, claim.id), (customer.clone(), refusal));
-        Ok(None)
+        // A refusal that comes sooner is dropped, and not held. So the seam is asked again, and has any refund that was booked meanwhile.
+        let has_waited = first_at + DECLINE_WAIT_MIN <= current.now
+            && (refunds.stranded.has_word_of_all(first_at, current.now)
+                || fail_point!("decline-trusts-an-earlier-census"));
+        Ok((!claim.is_pending || has_waited).then_some(refusal))
     }
 
-    /// A refusal that has waited long enough, and is to be judged again.
-    pub fn pop_due(&mut self, now: Moment) -> Option<(Customer, Refusal)> {
-        self.held.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
-    }
-
-    /// When the first copy of a claim came.
-    fn remember(&mut self, now: Moment, customer: &Customer) -> Moment {
-        while let Some(&(refused_at, name)) = self.remembered.front()
-            && (now - refused_at >= REMEMBERED_TIME || self.remembered.len() >= REMEMBERED_MAX)
+    fn remember(&mut self, name: (SessionId, ClaimId), taken_at: Moment, now: Moment) -> &mut Copies {
+        while let Some(&(noted_at, oldest)) = self.remembered.front()
+            && (now - noted_at >= REMEMBERED_TIME || self.remembered.len() >= REMEMBERED_MAX)
         {
             self.remembered.pop_front();
-            self.first_taken_at.remove(&name);
+            self.claims.remove(&oldest);
         }
-        let name = (customer.session, customer.claim.id);
-        *self.first_taken_at.entry(name).or_insert_with(|| {
+        self.claims.entry(name).or_insert_with(|| {
             self.remembered.push_back((now, name));
-            customer.taken_at
+            Copies { first_at: taken_at, first_refused_at: None }
         })
     }
 }

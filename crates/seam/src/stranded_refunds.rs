@@ -6,30 +6,26 @@
 //! | the home | a router knows since |
 //! | --- | --- |
 //! | has no leader, or one that is stuck | its voters name the items again and again. Word that is not repeated lapses. |
-//! | is cut off or dead | most of its hosts are silent. It may then have a refund of any item. |
-//! | is back, and has yet to merge what its far host parked | the root has a [notice](seamline_cluster::Notice) of that. Any item, again. |
+//! | is cut off, dead or far behind, or has yet to merge what was parked or is on devices alone | this server's standing census has lapsed. The refund may then be of any item. |
 //!
-//! The first two take a moment to show, so the refusal of a pending sale, which is final, waits for that long.
+//! Both take a moment to show. So the refusal of a pending sale, which is final, waits for a census that began after its claim, and
+//! then for word of any refund that the census has brought to its home.
 //!
-//! Any till may refund any sale, so silence counts against a site's own items too. But their pending sales are declined as "none
-//! now", and at once. Otherwise every site would wait for one that is away.
+//! Any till may refund any sale, so a lapse counts against a site's own items too. But their pending sales are then declined as
+//! "none now", and at once. Otherwise every site would wait for one that is away.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_cluster::Current;
-use seamline_core::{Moment, Scope, ServerId};
-use seamline_log::Health;
-use seamline_store::Frontier;
-use seamline_store::disk::Result;
+use seamline_core::{Moment, Scope, ServerId, fail_point};
 
-use super::outbox::Outbox;
 use super::refunds::ItemId;
-use super::unheard::Unheard;
 
 const TELL_INTERVAL: Duration = Duration::from_millis(250);
 /// A seam that is at work passes a refund on sooner than this.
 pub(super) const STUCK_TIME: Duration = Duration::from_millis(250);
+/// By then a refund has been passed on, or has been stuck and told of.
+const WORD_TIME: Duration = Duration::from_millis(750);
 /// Long enough for a new leader to pass a refund on.
 const KEPT_TIME: Duration = Duration::from_secs(2);
 /// The most that one message names.
@@ -40,26 +36,31 @@ pub(super) struct StrandedRefunds {
     /// By the voter and its seam: the last word, and when it came.
     heard: BTreeMap<(ServerId, Scope), (Moment, BTreeSet<ItemId>)>,
     tell_at: Moment,
-    /// What a site may have received while most of its hosts were silent. Two hosts can give a refund its receipt, and so can a far host.
-    pub at_silent_sites: Unheard,
+    /// The moments of which this server's cut has every receipt, oldest first, each with when that became known. Empty if the
+    /// census has lapsed.
+    censuses: VecDeque<(Moment, Moment)>,
 }
 
 impl StrandedRefunds {
-    pub fn judge_sites(
-        &mut self,
-        health: &Health,
-        reach: &Frontier,
-        outbox: &mut Outbox,
-        current: &Current,
-    ) -> Result<()> {
-        let topology = current.topology;
-        let is_site = |scope: &Scope| *scope != topology.root && !topology.stock_scopes.contains(scope);
-        let is_silent = |host: &&ServerId| **host != current.me && !health.is_present(**host);
-        let mut sites = topology.scopes.iter().filter(|(scope, _)| is_site(scope));
-        let is_any_silent = sites.any(|(_, hosts)| 2 * hosts.iter().filter(is_silent).count() > hosts.len());
-        let may_have_parked = !current.parked_homes()?.is_empty();
-        self.at_silent_sites.judge(is_any_silent || may_have_parked, reach, current.state, outbox);
-        Ok(())
+    /// See [`crate::Seams::note_census`].
+    pub fn note_census(&mut self, whole_at: Option<Moment>, now: Moment) {
+        let Some(whole_at) = whole_at else { return self.censuses.clear() };
+        if self.censuses.back().is_none_or(|&(last, _)| last < whole_at) {
+            self.censuses.push_back((whole_at, now));
+        }
+        while self.censuses.get(1).is_some_and(|&(_, known_at)| now - known_at >= WORD_TIME) {
+            self.censuses.pop_front();
+        }
+    }
+
+    /// Whether a refund of any item may have a receipt, and be in no cut of this server.
+    pub fn may_be_any(&self) -> bool {
+        self.censuses.is_empty() && !fail_point!("sold-out-needs-no-census")
+    }
+
+    /// Whether every refund that had a receipt at some moment has been passed on by now, or told of.
+    pub fn has_word_of_all(&self, moment: Moment, now: Moment) -> bool {
+        self.censuses.iter().any(|&(whole_at, known_at)| moment <= whole_at && now - known_at >= WORD_TIME)
     }
 
     pub fn hear(&mut self, now: Moment, teller: (ServerId, Scope), items: BTreeSet<ItemId>) {

@@ -68,6 +68,8 @@ export interface Takings {
   /** What the total includes, and the same by rate. */
   tax: number;
   taxes: Tax[];
+  /** Whether a site's may lack payments that have receipts, as while its uplink or a region is down. */
+  short: boolean;
   /** A sum for each till, cashier and tender. Its `drawer` is its total and its tips. */
   takings: {
     till: string;

@@ -311,6 +311,10 @@ fn close(world: &mut World) -> Verdict {
 
 pub(crate) fn sell_off(world: &mut World) -> Verdict {
     tracing::warn!("selling off");
+    if world.shut_out_scrapped_servers().is_some() {
+        stranding::insist(world, World::shut_out_scrapped_servers)?;
+        come_to_rest(world)?;
+    }
     let disputes = world.oracle.sales.disputes();
     let scopes = rows_of_scopes(world)?;
     for (index, stock) in world.plan.stock.clone().iter().enumerate() {

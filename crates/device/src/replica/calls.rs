@@ -290,6 +290,16 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// The same, but a server of format 37 refuses at once if it would have to wait for silent ones.
+    pub fn request_all_receipts_or_fail(&mut self, now: Moment, whose: Whose) -> Result<RequestId, Error> {
+        if self.format < seamline_core::Format::V37 {
+            return self.request_all_receipts(now, whose);
+        }
+        self.uplink.check_not_barred()?;
+        let id = RequestId(self.random.random());
+        self.uplink.request(now, id, ToServer::HearAllOrFail(id, whose))
+    }
+
     /// Calls no far host from now on.
     pub fn refuse_far_receipts(&mut self, now: Moment) {
         self.takes_far_receipts = false;

@@ -1,10 +1,15 @@
 //! Making sure that a device has seen all that has a receipt, before it takes something missing for something that is not there.
 
+use std::time::Duration;
+
 use seamline_core::Position;
 use seamline_core::receipts::Whose;
+use seamline_platform::timer::timeout;
 
 use super::Device;
 use crate::Error;
+
+const TRYING_TIME: Duration = Duration::from_secs(2);
 
 impl Device {
     /// Brings the view, and every later detached read, up to all that had a receipt when this was called. [`Self::sync`]
@@ -13,6 +18,13 @@ impl Device {
     /// It can do without any one server. If more are silent, it fails after some seconds with [`seamline_core::protocol::ReadError::Unheard`].
     pub async fn hear_all_receipts(&self, whose: Whose) -> Result<(), Error> {
         self.request(|replica, now| replica.request_all_receipts(now, whose)).await.map(drop)
+    }
+
+    /// Like [`Self::hear_all_receipts`], for an answer that is given either way. Returns whether it has succeeded, within two
+    /// seconds, and at once if servers have been silent for a while.
+    pub async fn try_to_hear_all_receipts(&self, whose: Whose) -> bool {
+        let hearing = self.request(|replica, now| replica.request_all_receipts_or_fail(now, whose));
+        matches!(timeout(TRYING_TIME, hearing).await, Ok(Ok(_)))
     }
 
     /// Takes receipts only from the hosts of its home, so none while their region is down. Call it after each open.

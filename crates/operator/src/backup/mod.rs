@@ -81,10 +81,11 @@ pub(crate) fn flaws(label: &Label) -> Vec<String> {
         let region = whole_region(&partial.away, &label.topology);
         let region =
             region.map(|region| format!(", which are region {}", printable(region))).unwrap_or_default();
-        let away = if partial.away.is_empty() { "that were removed".to_owned() } else { list(&partial.away) };
-        flaws.push(format!(
-            "The backup is {kind}: it may lack edits that had receipts from servers {away}{region}."
-        ));
+        let from = match &partial.away[..] {
+            [] => String::new(),
+            away => format!(" from servers {}{region}", list(away)),
+        };
+        flaws.push(format!("The backup is {kind}: it may lack edits that had receipts{from}."));
     }
     let missing = label.missing_scopes();
     flaws.extend((!missing.is_empty()).then(|| format!("It lacks these scopes: {}.", list(&missing))));
@@ -106,7 +107,7 @@ async fn take(
     let concession = match (partial, accept_missing_edits) {
         (true, _) => Concession::Partial,
         (_, true) => Concession::MissingEdits,
-        _ => Concession::OneRegion,
+        _ => Concession::Outage,
     };
     let mut operator = Operator::open_to_read(&directory, proxy, true, reporter).await?;
     let contacts = Piece::of_contacts(sightings::contacts(&operator).await);
@@ -132,7 +133,7 @@ async fn take(
         let concession = if is_patient && !accept_missing_edits { Concession::None } else { concession };
         match take_backup(
             &dialer,
-            (&name, operator.format()),
+            (&name, operator.format(), operator.census()),
             &overview,
             begin,
             bytes_per_s,
@@ -201,7 +202,7 @@ fn report(
         if label.is_short() {
             say!(
                 reporter,
-                "{} Keep the last whole backup too, and take another once they are back.",
+                "{} Keep the last whole backup too, and take another once those are back.",
                 flaws(label)[0]
             );
         }

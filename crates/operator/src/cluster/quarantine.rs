@@ -169,7 +169,7 @@ pub async fn runs_in_reach(operator: &mut Operator<'_>, device: DeviceId, homes:
 pub async fn runs(operator: &mut Operator<'_>, homes: &Homes) -> Result<Listing> {
     let (mut all, mut completeness) = (Vec::new(), Ok(()));
     for &home in &homes.served {
-        completeness = completeness.and(operator.hear_all_receipts(Whose::DevicesOf(home)).await?);
+        completeness = completeness.and(operator.hear_all_servers(Whose::DevicesOf(home)).await?);
     }
     for &home in &homes.served {
         let (mut runs, mut after) = (Vec::new(), None);

@@ -41,7 +41,7 @@ pub async fn run(
     SellTwice(accept_selling_twice): SellTwice,
     Json(json): Json,
 ) -> Result<()> {
-    if let Err(doubt) = operator.hear_all_receipts(Whose::Anyone).await? {
+    if let Err(doubt) = operator.hear_all_servers(Whose::Anyone).await? {
         warn!(operator, "Some devices may have delivered to servers that are out of touch: {doubt}");
     }
     let mut history = LostHistory::find(operator).await?;

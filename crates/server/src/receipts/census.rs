@@ -2,13 +2,16 @@
 //!
 //! It asks every member what its log holds, in numbered rounds, and waits until its own cut has that. Whoever wants to know
 //! takes a [`Ticket`] for the next round, so any number of callers share the rounds. [`Turnout`] says when enough have answered.
+//!
+//! A received group can then be in only three other places, and rows of that same cut tell of each: it is parked, or a device has it
+//! that a lost region's roll call or a recovery waits for. [`shortfall`] asks all of this, and nothing else may say "all" or "none".
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::{Current, Epoch, Notice, TICK_INTERVAL};
+use seamline_cluster::{Current, Epoch, LostRegion, Notice, RecoveryStage, TICK_INTERVAL};
 use seamline_core::receipts::{Shortfall, Turnout, Whose};
-use seamline_core::{Moment, Scope, ServerId};
+use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
 use seamline_log::LogLink;
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
@@ -20,12 +23,16 @@ use super::{Outbox, ReceiptsMessage, Round};
 pub(super) const ABSENT_PATIENCE: Duration = Duration::from_secs(5);
 /// The same for those that are in touch, and whose logs may be far ahead of this server's cut. A device waits longer.
 const PRESENT_PATIENCE: Duration = Duration::from_secs(20);
+/// How many of a member's answers wait for the cut.
+const AWAITED_MAX: usize = 8;
 
 /// Stands for the moment at which it was taken.
 #[derive(Clone, Copy)]
 pub(super) struct Ticket {
     first_round: u64,
-    taken_at: Moment,
+    pub taken_at: Moment,
+    /// False for a step that a roll call or a recovery may itself be waiting for. It gets only what servers have.
+    pub awaits_devices: bool,
 }
 
 struct Answer {
@@ -42,8 +49,8 @@ pub(super) struct Census {
     has_new_ticket: bool,
     answers_to_last_round: usize,
     next_round_at: Moment,
-    /// For each member, the first answer that the cut lacks, which it should have soonest. And the latest, in case the
-    /// first never comes here.
+    /// For each member, the first answers that the cut lacks, which it should have soonest. And the latest, in case
+    /// those never come here.
     awaited: BTreeMap<ServerId, Vec<Answer>>,
     /// Each member's latest answer that the cut has.
     merged: BTreeMap<ServerId, Answer>,
@@ -71,7 +78,7 @@ impl Census {
 
     pub fn ticket(&mut self, now: Moment) -> Ticket {
         self.has_new_ticket = true;
-        Ticket { first_round: self.last_round.number + 1, taken_at: now }
+        Ticket { first_round: self.last_round.number + 1, taken_at: now, awaits_devices: true }
     }
 
     pub fn on_question(&mut self, from: ServerId, round: Round) {
@@ -82,15 +89,23 @@ impl Census {
         if round.start == self.last_round.start {
             self.answers_to_last_round += usize::from(round == self.last_round);
             let answers = self.awaited.entry(from).or_default();
-            answers.truncate(1);
+            answers.truncate(AWAITED_MAX - 1);
             answers.push(Answer { round: round.number, held, caught_up_with });
         }
     }
 
     /// Call it in each turn in which the log has reported what it holds. It was asked after the ripe questions came.
-    pub fn on_word_from_log(&mut self, log: &LogLink, current: &Current, outbox: &mut Outbox) {
+    ///
+    /// An answer leaves out the lanes that end at the floor. They are in the past of the batch that raised it.
+    pub fn on_word_from_log(
+        &mut self,
+        log: &LogLink,
+        floor: &Frontier,
+        current: &Current,
+        outbox: &mut Outbox,
+    ) {
         for (asker, round) in std::mem::take(&mut self.ripe_questions) {
-            let held = log.held().positions().chain(current.state.frontier().positions()).collect();
+            let held = log.held().beyond(floor).chain(current.state.frontier().beyond(floor)).collect();
             let mut caught_up_with = current.peers();
             caught_up_with.retain(|&peer| log.has_caught_up_with(peer));
             if asker == current.me {
@@ -102,27 +117,39 @@ impl Census {
     }
 
     pub fn poll(&mut self, log: &mut LogLink, current: &Current, outbox: &mut Outbox) {
-        self.go_on_asking(current, outbox);
+        if self.is_wanted || self.has_new_ticket {
+            self.follow_cut(log, current, outbox);
+            self.go_on_asking(current, outbox);
+        }
         if self.ripe_questions.is_empty() && !self.new_questions.is_empty() {
             self.ripe_questions = std::mem::take(&mut self.new_questions);
             log.ask_for_report();
         }
     }
 
-    fn go_on_asking(&mut self, current: &Current, outbox: &mut Outbox) {
+    /// Notes the answers that the cut now has, and hastens the rest.
+    ///
+    /// An empty batch has no receipt. If it were waited for, quiet servers would answer each other's at every round.
+    pub fn follow_cut(&mut self, log: &LogLink, current: &Current, outbox: &mut Outbox) {
         let cut = current.state.frontier();
+        let is_merged = |last: Position| {
+            cut.includes(last)
+                || (log.has_groups_through(last, cut) && !fail_point!("census-awaits-empty-batches"))
+                || fail_point!("backup-of-any-cut")
+        };
+        self.awaited.retain(|member, _| current.topology.servers.contains_key(member));
         for (&member, answers) in &mut self.awaited {
-            for answer in answers.extract_if(.., |answer| cut.covers(&answer.held)) {
+            for answer in answers.extract_if(.., |answer| answer.held.positions().all(is_merged)) {
                 if self.merged.get(&member).is_none_or(|last| last.round < answer.round) {
                     self.merged.insert(member, answer);
                 }
             }
         }
-        if !self.is_wanted && !self.has_new_ticket {
-            return;
-        }
-        // Unasked, a quiet server never applies another's empty batch.
-        outbox.awaited.extend(self.awaited.values().flatten().flat_map(|answer| answer.held.beyond(cut)));
+        let awaited = self.awaited.values().flatten().flat_map(|answer| answer.held.positions());
+        outbox.awaited.extend(awaited.filter(|&last| log.held().includes(last) && !is_merged(last)));
+    }
+
+    fn go_on_asking(&mut self, current: &Current, outbox: &mut Outbox) {
         let is_answered = self.answers_to_last_round + 1 >= current.topology.servers.len();
         if self.next_round_at <= current.now || (self.has_new_ticket && is_answered) {
             self.has_new_ticket = false;
@@ -145,34 +172,78 @@ impl Census {
         log: &LogLink,
         current: &Current,
     ) -> Result<Hearing> {
-        let members = || current.topology.servers.keys().copied();
-        let answer = |member| {
-            let answer = self.merged.get(&member).filter(|answer| answer.round >= ticket.first_round)?;
-            Some((member, answer.caught_up_with.clone()))
+        let turnout = self.turnout(ticket, |_| true, current);
+        let shortfall = match shortfall(&turnout, ticket, whose, current)? {
+            None => return Ok(Some(Ok(()))),
+            Some(shortfall) if shortfall.awaits_devices() => return Ok(Some(Err(shortfall))),
+            Some(shortfall) => shortfall,
         };
-        let heard = BTreeMap::from_iter(members().filter_map(answer));
-        let silent = members().filter(|member| !heard.contains_key(member)).collect();
-        let removed = current.cluster_map.placement.removed.keys().copied();
-        let removed = removed.filter(|&server| current.cluster_map.knows(server)).collect();
-        let turnout = Turnout { heard, silent, removed };
-        let has_notices =
-            Notice::is_known_without(turnout.silent.len() + turnout.removed.len(), current.topology);
-        let may_have_parked =
-            !has_notices && matches!(whose, Whose::DevicesOf(home) if current.far_host(home).is_some());
-        let shortfall =
-            match turnout.shortfall(|server| may_have_parked || may_have_given(server, whose, current)) {
-                Some(shortfall) => shortfall,
-                None => match parked_home(whose, current)? {
-                    Some(home) => why_parked(home, &turnout, current),
-                    None => return Ok(Some(Ok(()))),
-                },
-            };
         let is_coming = |&server: &ServerId| server == current.me || log.is_present(server, current.now);
         let patience = if turnout.silent.iter().any(is_coming) { PRESENT_PATIENCE } else { ABSENT_PATIENCE };
         let is_over = current.now - ticket.taken_at >= patience;
         self.is_wanted |= !is_over;
         Ok(is_over.then_some(Err(shortfall)))
     }
+
+    /// Which of the members that count have answered since a ticket, with nothing that the cut lacks.
+    pub fn turnout(&self, ticket: Ticket, counts: impl Fn(ServerId) -> bool, current: &Current) -> Turnout {
+        let members = || current.topology.servers.keys().copied();
+        let answer = |member| {
+            let answer = self.merged.get(&member).filter(|answer| answer.round >= ticket.first_round)?;
+            counts(member).then(|| (member, answer.caught_up_with.clone()))
+        };
+        let heard = BTreeMap::from_iter(members().filter_map(answer));
+        let silent = members().filter(|member| !heard.contains_key(member)).collect();
+        let removed = current.cluster_map.placement.removed.keys().copied();
+        let removed = removed.filter(|&server| current.cluster_map.knows(server)).collect();
+        Turnout { heard, silent, removed }
+    }
+}
+
+/// The rule. None if the latest cut has every wanted receipt from before a ticket, whose turnout this is.
+pub(super) fn shortfall(
+    turnout: &Turnout,
+    ticket: Ticket,
+    whose: Whose,
+    current: &Current,
+) -> Result<Option<Shortfall>> {
+    let has_notices =
+        Notice::is_known_without(turnout.silent.len() + turnout.removed.len(), current.topology);
+    let may_have_parked =
+        !has_notices && matches!(whose, Whose::DevicesOf(home) if current.far_host(home).is_some());
+    let unheard = turnout.shortfall(|server| may_have_parked || may_have_given(server, whose, current));
+    if unheard.is_some() && !fail_point!("backup-ignores-silent-pair") {
+        return Ok(unheard);
+    }
+    // The rest is read from the root.
+    if !current.state.hosts(current.topology.root) {
+        return Ok(Some(Shortfall::Silent(vec![current.me])));
+    } else if current.may_lack_lost_region()? {
+        return Ok(Some(Shortfall::Silent(current.cluster_map.placement.shut_out.iter().copied().collect())));
+    }
+    if ticket.awaits_devices
+        && let Some(roll_call) = open_roll_call(whose, current)?
+    {
+        return Ok(Some(roll_call));
+    }
+    if let Some(home) = parked_home(whose, current)? {
+        return Ok(Some(why_parked(home, turnout, current)));
+    }
+    let is_recovering =
+        current.recovery_stage()? == Some(RecoveryStage::Open) && !fail_point!("census-ignores-the-recovery");
+    Ok((ticket.awaits_devices && is_recovering).then_some(Shortfall::Recovering))
+}
+
+/// The roll call of a wanted home, while it lasts. The region's servers are shut out, so no turnout counts them.
+fn open_roll_call(whose: Whose, current: &Current) -> Result<Option<Shortfall>> {
+    let lost = LostRegion::load(current)?;
+    let is_wanted = |home| match whose {
+        Whose::Anyone => true,
+        Whose::DevicesOf(wanted) | Whose::GivenByHostsOf(wanted) => wanted == home,
+    };
+    let awaited = lost.homes().iter().find(|&&home| is_wanted(home) && lost.awaits(home));
+    let awaited = awaited.filter(|_| !fail_point!("census-ignores-the-roll-call"));
+    Ok(awaited.map(|&scope| Shortfall::RollCall { scope, region: lost.region().to_owned() }))
 }
 
 /// A home of which some of the wanted receipts may be for groups that are still parked.

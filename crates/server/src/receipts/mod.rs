@@ -1,20 +1,21 @@
 //! What must not be decided on one host's word: a host knows nothing of the receipts that two other servers have given.
 //!
 //! `census` gets every receipt into this server's cut, for any device or operator that asks, and before any release.
-//! `releases` also looks for sales that have not reached their seam.
+//! `standing` keeps one going for the claim routers. `releases` also looks for sales that have not reached their seam.
 
 mod census;
 mod releases;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::{Current, SessionId};
+use seamline_cluster::{Current, SessionId, Tuning};
 use seamline_core::limits::READS_MAX;
 use seamline_core::protocol::{RequestId, ToDevice};
 use seamline_core::receipts::Whose;
 use seamline_core::rights::StockError;
-use seamline_core::{DeviceId, Moment, Position, Scope, ServerId};
+use seamline_core::{DeviceId, Moment, Position, Scope, ServerId, fail_point};
 use seamline_log::LogLink;
 use seamline_seam::Seams;
 use seamline_store::Frontier;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::census::{Census, Ticket};
 use self::releases::Releases;
+use self::standing::StandingCensus;
 
 /// An operator's command calls several times a second. After such a pause, its next call begins a new census.
 const CALLER_PAUSE_MAX: Duration = Duration::from_secs(15);
@@ -71,12 +73,23 @@ pub(crate) enum Caller {
     ReleaseOf(DeviceId),
 }
 
+/// A device's request for every receipt.
+#[derive(Clone, Copy)]
+struct Listener {
+    request: RequestId,
+    whose: Whose,
+    ticket: Ticket,
+    /// If not, it fails as soon as the standing census does.
+    is_patient: bool,
+}
+
 pub(crate) struct Receipts {
     census: Census,
+    standing: StandingCensus,
     releases: Releases,
     /// Each with when it last called.
     callers: BTreeMap<Caller, (Ticket, Moment)>,
-    listeners: BTreeMap<SessionId, Vec<(RequestId, Whose, Ticket)>>,
+    listeners: BTreeMap<SessionId, Vec<Listener>>,
     /// The salvaged devices, each with its home. They wait for as long as it takes.
     canvassers: BTreeMap<SessionId, (Scope, Ticket)>,
     /// Whether the log has reported what it holds since the last poll.
@@ -86,10 +99,11 @@ pub(crate) struct Receipts {
 
 impl Receipts {
     /// `start` must differ from that of the server's every other start.
-    pub fn new(start: u64) -> Self {
+    pub fn new(start: u64, tuning: &Tuning) -> Self {
         let (callers, listeners, canvassers, has_word_from_log, outbox) = Default::default();
         Self {
             census: Census::new(start),
+            standing: StandingCensus::new(tuning),
             releases: Releases::new(start),
             callers,
             listeners,
@@ -114,6 +128,18 @@ impl Receipts {
         let Some(ticket) = ticket else { return Ok(None) };
         self.callers.insert(caller, (ticket, now));
         self.census.verdict(ticket, whose, log, current)
+    }
+
+    /// Keeps the standing census going, and tells the routers how it stands.
+    pub fn tick(&mut self, seams: &mut Seams, log: &LogLink, current: &Current) -> Result<()> {
+        self.census.follow_cut(log, current, &mut self.outbox);
+        seams.note_census(self.standing.tick(&mut self.census, log, current)?, current.now);
+        Ok(())
+    }
+
+    /// See [`seamline_sync::Peers::logs_heard_at`].
+    pub fn logs_heard_at(&self) -> Option<Moment> {
+        self.standing.logs_heard_at
     }
 
     /// Has this caller's next call begin a new census.
@@ -142,15 +168,17 @@ impl Receipts {
         sessions: &mut Sessions,
         seams: &mut Seams,
         log: &mut LogLink,
+        floor: &Frontier,
         current: &Current,
     ) -> Result<bool> {
         let mut judged = Vec::new();
         for (session, referral) in sessions.take_referrals() {
             let ticket = self.census.ticket(current.now);
             match referral {
-                Referral::HearAll(request, whose) => {
+                Referral::HearAll { request, whose, is_patient } => {
                     let requests = self.listeners.entry(session).or_default();
-                    requests.extend((requests.len() < READS_MAX).then_some((request, whose, ticket)));
+                    let listener = Listener { request, whose, ticket, is_patient };
+                    requests.extend((requests.len() < READS_MAX).then_some(listener));
                 }
                 Referral::Canvass(home) => _ = self.canvassers.entry(session).or_insert((home, ticket)),
                 Referral::Release(identity, request) if self.releases.is_cleared(session, request.id) => {
@@ -162,7 +190,7 @@ impl Receipts {
             }
         }
         if std::mem::take(&mut self.has_word_from_log) {
-            self.census.on_word_from_log(log, current, &mut self.outbox);
+            self.census.on_word_from_log(log, floor, current, &mut self.outbox);
         }
         self.census.poll(log, current, &mut self.outbox);
         self.answer_sessions(sessions, log, current)?;
@@ -181,15 +209,21 @@ impl Receipts {
     fn answer_sessions(&mut self, sessions: &mut Sessions, log: &LogLink, current: &Current) -> Result<()> {
         self.listeners.retain(|&session, requests| !requests.is_empty() && sessions.contains(session));
         for (&session, requests) in &mut self.listeners {
-            for open @ (request, whose, ticket) in std::mem::take(requests) {
-                match self.census.verdict(ticket, whose, log, current)? {
+            for open @ Listener { request, whose, ticket, is_patient } in std::mem::take(requests) {
+                let mut hearing = self.census.verdict(ticket, whose, log, current)?;
+                if hearing.is_none() && !is_patient {
+                    hearing = self.standing.verdict(whose, &self.census, current)?.err().map(Err);
+                }
+                match hearing {
                     Some(outcome) => sessions.answer_hearing(session, request, outcome, current.now),
                     None => requests.push(open),
                 }
             }
         }
         self.canvassers.retain(|&session, _| sessions.contains(session));
-        for (session, (home, ticket)) in std::mem::take(&mut self.canvassers) {
+        for (session, (home, mut ticket)) in std::mem::take(&mut self.canvassers) {
+            // A roll call or a recovery may be waiting for this very device.
+            ticket.awaits_devices = fail_point!("canvass-awaits-its-own-device");
             match self.census.verdict(ticket, Whose::DevicesOf(home), log, current)? {
                 Some(Ok(())) => sessions.start_canvass(session, home, current),
                 Some(Err(_)) => _ = self.canvassers.insert(session, (home, self.census.ticket(current.now))),

@@ -4,21 +4,18 @@
 //! Once its cut has every receipt, this server has a host of each scope [search](SaleSearch) a cut that includes that one.
 //! The searches are not of one cut, so a sale can slip between two of them. But it only moves towards the keeper. So the
 //! search is repeated, each time beyond the cuts of the last, until a sale that has always slipped must have arrived.
-//!
-//! No server has a sale that only a lost region had, so every release is refused until that region's roll call is over. A recovery
-//! needs no such rule, since its sessions pass on no request to change stock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_cluster::{Current, LostRegion, SessionId};
+use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::RequestId;
 use seamline_core::receipts::Whose;
 use seamline_core::rights::StockRequest;
 use seamline_core::{Identity, Moment, Position, Scope, ServerId};
 use seamline_log::LogLink;
 use seamline_store::disk::Result;
-use seamline_sync::{DeviceRefusal, Hearing, Released, SaleSearch, Sighting};
+use seamline_sync::{Hearing, Released, SaleSearch, Sighting};
 
 use super::census::{ABSENT_PATIENCE, Census, Ticket};
 use super::{Outbox, ReceiptsMessage, Round};
@@ -177,7 +174,7 @@ impl Releases {
         self.cleared_at.retain(|_, at| now - *at < CLEARANCE_LIFE);
         for (key, mut release) in std::mem::take(&mut self.held_back) {
             let verdict = census.verdict(release.ticket, Whose::Anyone, log, current)?;
-            let refusal = match release.next_step(&verdict, &LostRegion::load(current)?, log, current) {
+            let refusal = match release.next_step(&verdict, log, current) {
                 Step::Refuse(reason) => Some(reason),
                 Step::LetThrough => None,
                 step => {
@@ -231,7 +228,7 @@ impl Releases {
 }
 
 impl Release {
-    fn next_step(&mut self, verdict: &Hearing, lost: &LostRegion, log: &LogLink, current: &Current) -> Step {
+    fn next_step(&mut self, verdict: &Hearing, log: &LogLink, current: &Current) -> Step {
         let Current { now, me, topology, .. } = *current;
         let pass = &self.pass;
         if pass.sighting == Some(Sighting::Decided) {
@@ -252,11 +249,6 @@ impl Release {
             return Step::Refuse(format!(
                 "sales of these units may be waiting at {scope}, whose hosts are down or behind: start one, and try again"
             ));
-        }
-        // This follows the census, so that the cut has an operator's flag of a moment ago. Any home may have sold the units.
-        let awaited = lost.homes().iter().find_map(|&home| DeviceRefusal::during_roll_call(home, lost));
-        if let Some(refusal) = awaited.filter(|_| verdict.is_some()) {
-            return Step::Refuse(refusal.to_string());
         }
         match (&pass.sighting, verdict) {
             (Some(sighting @ Sighting::Quarantined { .. }), _) => Step::Refuse(sighting.to_string()),

@@ -147,8 +147,14 @@ impl StorePart {
         } else {
             None
         };
-        let is_searching =
-            self.receipts.poll(&mut self.sessions, &mut self.seams, &mut self.log, &current!(self, now))?;
+        let floor = &self.retention.floor().frontier;
+        let is_searching = self.receipts.poll(
+            &mut self.sessions,
+            &mut self.seams,
+            &mut self.log,
+            floor,
+            &current!(self, now),
+        )?;
         self.collect();
         self.post.probe.enter(Phase::Seams);
         let reach =

@@ -113,6 +113,7 @@ impl Cost {
             | ToServer::Piece(_)
             | ToServer::Consult(..)
             | ToServer::HearAll(..)
+            | ToServer::HearAllOrFail(..)
             | ToServer::Backlog(_)
             | ToServer::Clock(_)
             | ToServer::MoreRuns

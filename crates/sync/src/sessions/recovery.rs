@@ -172,6 +172,7 @@ impl Sessions {
             | ToServer::Summarize(request, ..)
             | ToServer::Consult(request, _)
             | ToServer::ReadSettlement(request, _)
+            | ToServer::HearAllOrFail(request, _)
             | ToServer::HearAll(request, _) => Some(ToDevice::Read(request, unavailable)),
             // They are as if lost, so the device sends them again. A refusal could be false, since the backup may have the change.
             ToServer::Claims(_) | ToServer::TopUps(_) | ToServer::Stock(_) => None,

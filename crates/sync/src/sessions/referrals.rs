@@ -11,7 +11,11 @@ use super::Sessions;
 use crate::access::is_release;
 
 pub enum Referral {
-    HearAll(RequestId, Whose),
+    HearAll {
+        request: RequestId,
+        whose: Whose,
+        is_patient: bool,
+    },
     /// A salvaged device's home, if that has a far host. Its stand-ins must not take the place of groups that are parked.
     Canvass(Scope),
     /// A request that would release frozen units, from a device that may change stock.

@@ -12,6 +12,7 @@ mod tally;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use format_35::TAKINGS_OF_FORMAT_35;
+use seamline_core::receipts::Whose;
 use seamline_core::{Scope, spelling};
 use seamline_device::Device;
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,8 @@ pub struct Takings {
     pub taxes: Vec<Tax>,
     /// How many rows of the ledger make no sense, and are left out. No honest till writes one.
     pub unreadable: u64,
+    /// Whether a site's may lack payments that have receipts, as while its uplink or a region is down.
+    pub is_short: bool,
 }
 
 /// Some payments, added up. One that was corrected counts as if it had been rung up right.
@@ -61,7 +64,8 @@ pub struct Sum {
 }
 
 impl Takings {
-    /// All of a site's tills' payments that have reached a server. It needs one, even if the device watches that day's ledger.
+    /// All of a site's tills' payments that have receipts, unless it [says otherwise](Self::is_short). It needs a server, even
+    /// if the device watches that day's ledger.
     /// It fails if they name several currencies.
     ///
     /// Each is booked to the device that wrote it, as far as the site's [`Roster`] tells.
@@ -72,10 +76,9 @@ impl Takings {
     /// The same for each currency, in order of code, after any that name none. There is always at least one.
     pub async fn of_site_by_currency(device: &Device, site: Scope, day: Name) -> Result<Vec<Self>, Error> {
         let (ledger, mut tally) = (Sample::day(site, day).ledger(), Tally::default());
-        if check_format(device).is_err() {
-            // Only a link can tell the device that its cluster has been finalized.
-            device.fetch(device.home(), &[], &[]).await?;
-        }
+        // Only a link can tell the device that its cluster has been finalized. And the wait for one is no fault of the census.
+        device.fetch(device.home(), &[], &[]).await?;
+        let is_short = !device.try_to_hear_all_receipts(Whose::DevicesOf(site)).await;
         // A server of format 35 lacks this release's summary, and would send every row.
         if check_format(device).is_ok() {
             device.summarize(ledger, &TAKINGS).await?.iter().for_each(|answer| tally.join(answer));
@@ -89,10 +92,11 @@ impl Takings {
         for (tag, claimed) in tally.tills() {
             bearers.entry(roster.name(tag, claimed.to_owned())).or_default().insert(tag.to_owned());
         }
-        Ok(tally.into_takings(|tag, claimed| {
+        let by_currency = tally.into_takings(|tag, claimed| {
             let name = roster.name(tag, claimed);
             if bearers[&name].len() > 1 { tagged(&name, tag) } else { name }
-        }))
+        });
+        Ok(by_currency.into_iter().map(|takings| Self { is_short, ..takings }).collect())
     }
 
     pub(crate) fn of_till(device: &Device, day: Name) -> Result<Vec<Self>, Error> {

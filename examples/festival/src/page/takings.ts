@@ -14,7 +14,7 @@ export function takings({ till, own, site }: Drawers): TemplateResult {
   const atServers = site?.takings.reduce((sum, row) => sum + (row.till === till ? row.total : 0), 0);
   return html`<div class="body">
     ${table("This till", "from this browser's storage", own)}
-    ${site ? table("Whole site", "from the servers", site) : html`<p class="hint">The whole site's takings need a network.</p>`}
+    ${site ? table("Whole site", site.short ? "from the servers in reach" : "from the servers", site) : html`<p class="hint">The whole site's takings need a network.</p>`}
     ${atServers === undefined
       ? nothing
       : atServers === own.total

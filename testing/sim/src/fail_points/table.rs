@@ -2,17 +2,38 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, chains, dark_keepers, devices,
-    disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_units, latecomers, leads, leases,
-    legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders, patience, pieces, plenty,
-    pruning, rates, rebuilding, recoveries, restocks, returning_sites, schisms, shifts, slow_sites, slowness,
-    standstills, starved_leaders, thin_links, turns, voters,
+    backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, censuses, chains, dark_keepers,
+    devices, disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_units, latecomers,
+    leads, leases, legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders, patience, pieces,
+    plenty, pruning, rates, rebuilding, recoveries, restocks, returning_sites, schisms, shifts, slow_sites,
+    slowness, standstills, starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
 #[rustfmt::skip]
 pub(super) const GUARDS: &[Guard] = &[
+    // == Censuses ==
+    // Nothing is sold out without a standing census.
+    Guard::scene("sold-out-needs-no-census", censuses::nothing_is_sold_out_soon_after_two_servers_fall_silent, &[TrueRefusal]),
+    // That counts only the members who are still present.
+    Guard::scene("census-counts-the-departed", censuses::nothing_is_sold_out_soon_after_two_servers_fall_silent, &[TrueRefusal]),
+    // And lapses with age.
+    Guard::scene("census-never-lapses", censuses::nothing_is_sold_out_three_seconds_into_a_backlog, &[TrueRefusal]),
+    // A decline waits for a census that began after its claim.
+    Guard::scene("decline-trusts-an-earlier-census", censuses::no_pending_sale_is_declined_by_a_census_from_before_its_claim, &[TrueDecline]),
+    // No census passes while devices may have what no server has.
+    Guard::scene("census-ignores-the-roll-call", censuses::no_census_passes_while_a_roll_call_waits_for_a_till, &[Durability]),
+    Guard::scene("census-ignores-the-recovery", censuses::no_census_passes_while_a_recovery_waits_for_a_till, &[Durability]),
+    // But a salvage does not wait for those.
+    Guard::scene("canvass-awaits-its-own-device", censuses::a_salvaged_till_delivers_to_the_recovery_that_waits_for_it, &[Progress]),
+    // A notice of an earlier start is closed only behind that start's groups.
+    Guard::scene("emptied-far-host-closes-its-notice", censuses::an_emptied_far_host_keeps_its_notice_open_for_a_silent_neighbour, &[Durability]),
+    // A courier takes a gap for lost history only after a census.
+    Guard::scene("courier-skips-without-a-census", censuses::a_parked_sale_waits_for_an_earlier_one_that_is_on_a_silent_server, &[Causality]),
+    // A census waits for no empty batch.
+    Guard::scene("census-awaits-empty-batches", censuses::thirty_quiet_servers_keep_their_censuses_going_and_seal_nothing, &[Quiet]),
+
     // == A region that is down ==
     // A device that gets nowhere with its hosts calls its far host.
     Guard::scene("far-host-is-never-called", far_hosts::a_dark_regions_tills_have_receipts_within_five_seconds, &[Progress]),

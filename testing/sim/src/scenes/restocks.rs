@@ -207,15 +207,17 @@ fn nor_do_all_three_old_voters_if_the_root_is_forced_without_them() {
 }
 
 #[test]
-fn two_voters_say_sold_out_while_the_dead_are_too_few_for_a_force() {
-    let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2, 5, 6], false).unwrap();
+fn two_voters_say_sold_out_while_only_the_third_is_dead() {
+    let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2, 3, 5, 6], false).unwrap();
     assert_eq!(answer, Err(Refusal::SoldOut));
 }
 
 #[test]
-fn but_not_while_the_dead_are_a_site_that_may_have_a_refund() {
-    let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), &[1, 2, 3], false).unwrap();
-    assert_eq!(answer, Err(Refusal::NoneNow));
+fn but_not_while_two_are_dead_that_may_have_a_refund() {
+    for living in [&[1, 2, 5, 6][..], &[1, 2, 3]] {
+        let answer = ask_old_voters(sold_out(&[1, 2, 4]).unwrap(), living, false).unwrap();
+        assert_eq!(answer, Err(Refusal::NoneNow));
+    }
 }
 
 /// Server 6 changes sides while its last report still counts for the force. So the old voters miss no majority.

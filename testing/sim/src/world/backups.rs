@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use seamline_core::receipts::Whose;
 use seamline_core::{Scope, ServerId, Topology};
 use seamline_server::{
-    Backup, BackupError, Census, Course, Event, FOUNDING_VERSION, Finding, Inquiry, Label, Piece, Server,
-    SessionId, keep_own_scopes,
+    Backup, BackupError, Course, Event, FOUNDING_VERSION, Label, Piece, SessionId, keep_own_scopes,
 };
 use seamline_store::disk::Store;
 
@@ -27,6 +27,9 @@ pub(super) struct Attempt {
     course: Course,
     lines: BTreeMap<Scope, (ServerId, SessionId)>,
     pieces: Vec<Piece>,
+    /// The name of its census, once that has begun, and whether it has ended.
+    census: Option<u64>,
+    has_verdict: bool,
     rounds: u32,
 }
 
@@ -41,20 +44,20 @@ impl World {
             (scope, (host, SessionId(u64::MAX - number)))
         };
         let lines = topology.scopes.keys().zip(1..).map(line).collect();
-        let attempt = Attempt { course: Course::new(topology), lines, pieces: Vec::new(), rounds: 0 };
+        let attempt = Attempt {
+            course: Course::new(topology),
+            lines,
+            pieces: Vec::new(),
+            census: None,
+            has_verdict: false,
+            rounds: 0,
+        };
         self.agenda.schedule(self.now + self.dice.millis(1..=2000), Happening::Backup(Box::new(attempt)));
     }
 
     pub(super) fn continue_backup(&mut self, mut attempt: Box<Attempt>) {
-        if attempt.rounds == 0 {
-            self.oracle.on_backup_begun();
-            let (asked, _) = attempt.lines[&self.plan.topology.root];
-            let census = self.take_census(asked);
-            if census.shortfall().is_some() && !self.accepts_shortfall {
-                self.coverage.note("backup: might have lacked edits");
-                return self.begin_backup();
-            }
-            attempt.course.include(&census);
+        if !attempt.has_verdict {
+            return self.take_census(attempt);
         }
         let requests = attempt.course.requests();
         let is_over = requests.is_empty();
@@ -84,25 +87,26 @@ impl World {
         }
     }
 
-    /// Asks the members that one server hears from, as the command does.
-    fn take_census(&mut self, asked: ServerId) -> Census {
-        let (mut census, now) = (Census::new(&self.plan.topology), self.now);
-        let host = self.host(asked);
-        let clock_now = host.machine.clock.read(now);
-        let finding = host.server.as_mut().and_then(|it| it.inquire(&Inquiry::Overview, clock_now).ok());
-        let Some(Finding::Overview(overview)) = finding else { return census };
-        for &member in overview.present.keys() {
-            let host = self.host(member);
-            let clock_now = host.machine.clock.read(now);
-            let ask = |it: &mut Server| it.back_up(SessionId(u64::MAX), Census::request(), clock_now).ok();
-            host.server
-                .as_mut()
-                .and_then(ask)
-                .into_iter()
-                .for_each(|answer| census.on_answer(member, answer));
-            self.wake(Node::Server(member), now);
+    /// Asks the server that will give the backup its cut, as the command does.
+    fn take_census(&mut self, mut attempt: Box<Attempt>) {
+        let name = *attempt.census.get_or_insert_with(|| {
+            self.oracle.on_backup_begun();
+            u64::MAX - self.now.as_micros() as u64
+        });
+        let (asked, _) = attempt.lines[&self.plan.topology.root];
+        match self.ask_census(asked, name, Whose::Anyone) {
+            Some(Ok(cut)) => {
+                attempt.course.include(cut);
+                attempt.has_verdict = true;
+            }
+            Some(Err(_)) if self.accepts_shortfall => attempt.has_verdict = true,
+            None if self.hosts[&asked].server.is_some() => {}
+            _ => {
+                self.coverage.note("backup: might have lacked edits");
+                return self.begin_backup();
+            }
         }
-        census
+        self.agenda.schedule(self.now + self.dice.millis(1..=20), Happening::Backup(attempt));
     }
 
     /// Gives every server, all of which must be down, a new disk that is made from a backup, and starts them.

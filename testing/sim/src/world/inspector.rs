@@ -1,9 +1,9 @@
 //! Reads all that one server holds, through the device protocol and with no time passing.
 
 use seamline_core::protocol::{Hello, KeyedRow, Page, Read, RequestId, ToDevice, ToServer};
-use seamline_core::receipts::Whose;
+use seamline_core::receipts::{Shortfall, Whose};
 use seamline_core::rights::{self, Item};
-use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
+use seamline_core::{DeviceId, Identity, LifeId, Position, Role, Scope, ServerId, key};
 use seamline_server::{Action, Event, Finding, Inquiry, Presented, RecoveryStage, SessionId};
 
 use super::World;
@@ -40,11 +40,21 @@ impl World {
 
     /// Asks a server, as an operator does again and again under one name, whether it has all of some receipts.
     pub fn has_all_receipts(&mut self, id: ServerId, name: u64, whose: Whose) -> Option<bool> {
+        self.ask_census(id, name, whose).map(|it| it.is_ok())
+    }
+
+    /// The same, with the cut that has them, or why there is none.
+    pub fn ask_census(
+        &mut self,
+        id: ServerId,
+        name: u64,
+        whose: Whose,
+    ) -> Option<Result<Position, Shortfall>> {
         let now = self.hosts[&id].machine.clock.read(self.now);
         let finding = self.host(id).server.as_mut()?.inquire(&Inquiry::Receipts(name, whose), now);
         self.wake(super::Node::Server(id), self.now);
         let Ok(Finding::Receipts(verdict)) = finding else { return None };
-        verdict.map(|it| it.is_ok())
+        verdict
     }
 
     /// Tells the oracle which refunded units any server's books show to be free.

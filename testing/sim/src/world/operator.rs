@@ -191,21 +191,24 @@ impl World {
         if let Some(&server) = placement.draining.keys().find(|server| !self.hosts[server].is_gone) {
             return Some(Order::Undrain(server));
         }
-        self.needed_shut_out(overview).or_else(|| self.newcomer(overview)).or_else(|| {
-            let dead = members().find(|server| self.hosts[server].is_gone)?;
-            Some(if members().count() == 3 {
-                self.install_server(overview)
-            } else if overview.duties(dead).is_empty() {
-                Order::RemoveServer(dead)
-            } else {
-                Order::Drain(dead, None)
-            })
-        })
+        let is_restored = overview.placement.topology.incarnation.is_restored();
+        self.needed_shut_out(overview).filter(|_| is_restored).or_else(|| self.newcomer(overview)).or_else(
+            || {
+                let dead = members().find(|server| self.hosts[server].is_gone)?;
+                Some(if members().count() == 3 {
+                    self.install_server(overview)
+                } else if overview.duties(dead).is_empty() {
+                    Order::RemoveServer(dead)
+                } else {
+                    Order::Drain(dead, None)
+                })
+            },
+        )
     }
 
-    /// No frozen unit is released while two removed servers may hold edits.
+    /// No frozen unit is released, and nothing is sold out, while two removed servers may hold edits.
     fn needed_shut_out(&self, Overview { placement, .. }: &Overview) -> Option<Order> {
-        let is_needed = placement.topology.incarnation.is_restored() && placement.still_heard().count() >= 2;
+        let is_needed = placement.still_heard().count() >= 2;
         let gone = placement.still_heard().find(|server| self.hosts[server].is_gone);
         gone.filter(|_| is_needed).map(Order::ShutOut)
     }

@@ -2,26 +2,29 @@
 
 mod pages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
 use seamline_control::{
-    BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Packed, Shortfall,
+    BackupAnswer, BackupError, BackupRequest, Course, Label, Overview, Packed, Shortfall, Survey,
 };
 use seamline_core::limits::time_on_a_thin_link;
-use seamline_core::{Format, Scope, ServerId, Topology};
+use seamline_core::receipts::Whose;
+use seamline_core::{Format, Position, Scope, ServerId, Topology};
 use seamline_link::{Activity, Dialer, LinkError, Receiver, Sender, unix_seconds};
 use tokio::time::{Instant, sleep};
 
 use crate::net::today;
-use crate::{OperatorAnswer, OperatorCall};
+use crate::{Finding, Inquiry, OperatorAnswer, OperatorCall};
 
 /// How long nothing at all may arrive. It is less than a server waits on an idle connection, so that one slow host is named before the others hang up.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// A member that takes longer to say what it holds, or to pass that on, counts as silent.
-const CENSUS_PATIENCE: Duration = Duration::from_secs(10);
+/// A member that takes longer to say what it holds counts as silent.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
+/// A server ends its census well within this time, unless it has too many.
+const CENSUS_PATIENCE: Duration = Duration::from_secs(60);
 /// A host that is not ready needs one more step, which takes a beat or two.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A cut takes a few rounds, and on a thin link one of them can outlast all patience.
@@ -64,8 +67,9 @@ pub struct BackedUp {
 pub enum Concession {
     /// Nothing: it fails.
     None,
-    /// A short backup, if all that is silent is one region. Its far hosts have its scopes, and the rest must not go without backups.
-    OneRegion,
+    /// A short backup, if all that is silent is one region, or the rest is parked or on devices. That can last for days, and the
+    /// cluster must not go without backups.
+    Outage,
     /// Every scope, whatever edits that lacks.
     MissingEdits,
     /// A partial backup.
@@ -80,10 +84,10 @@ struct Sources {
 }
 
 /// Writes a backup of a running cluster to the sink that `begin` opens. `dialer` must be an operator's, and `cluster` its authority's name.
-/// It tells `show` how many bytes of rows it has written, and how many there are.
+/// Servers take their census under the name `census`, so all attempts with one name share its beginning. It tells `show` how many bytes of rows it has written, and how many there are.
 pub async fn take_backup<S: Sink>(
     dialer: &Dialer,
-    (cluster, format): (&str, Format),
+    (cluster, format, census): (&str, Format, u64),
     overview: &Overview,
     begin: impl AsyncFnOnce(Format, &Label) -> Result<S>,
     bytes_per_s: u64,
@@ -92,37 +96,37 @@ pub async fn take_backup<S: Sink>(
 ) -> Result<BackedUp> {
     let (topology, began_unix_s) = (&overview.placement.topology, unix_seconds(today()));
     let mut course = Course::new(topology.clone());
-    let Sources { mut by_scope, set_aside } = choose_sources(&mut course, overview, concession)?;
     let may_be_partial = concession == Concession::Partial;
-    let mut census = take_census(dialer, overview, may_be_partial).await;
-    let judge = |census: &Census| match census.shortfall() {
-        Some(shortfall) if !concession.allows(&shortfall, topology) => {
-            Err(BackupError::Incomplete(shortfall))
-        }
-        shortfall => Ok(shortfall),
-    };
-    judge(&census)?;
-    course.include(&census);
-    let longest_log = census.longest_log(|server| overview.serves(server, topology.root));
+    let survey = take_survey(dialer, overview, may_be_partial).await;
+    let Sources { mut by_scope, set_aside } = choose_sources(&mut course, &survey, overview, concession)?;
+    let longest_log = survey.longest_log(|server| overview.serves(server, topology.root));
     by_scope.extend(longest_log.as_ref().map(|(server, _)| (topology.root, *server)));
     let recorder = by_scope[&topology.root];
     // The lines share the operator's link, so no page is late while another is arriving.
     let activity = Activity::default();
     let open = |&server| Line::open(dialer, overview, server, &activity);
-    let mut lines: Lines =
-        by_scope.keys().copied().zip(try_join_all(by_scope.values().map(open)).await?).collect();
+    let mut root_line = open(&recorder).await?;
+    let shortfall = root_line.hear_all_receipts(census).await?.map(|cut| course.include(cut)).err();
+    if let Some(shortfall) = shortfall.clone().filter(|it| !concession.allows(it, topology)) {
+        return Err(BackupError::Incomplete(shortfall));
+    }
+    // The root's snapshot must come over the same line: a census that has failed still leaves in that server's cut all that it heard.
+    let (sites, hosts): (Vec<Scope>, Vec<_>) =
+        by_scope.iter().filter(|(it, _)| **it != topology.root).unzip();
+    let mut lines = Lines::from_iter(sites.into_iter().zip(try_join_all(hosts.into_iter().map(open)).await?));
+    lines.insert(topology.root, root_line);
     let format = lines.values().map(|line| line.calls.format()).fold(format, Ord::max);
     take_snapshots(&mut course, &mut lines).await?;
-    census.hold_against(&course);
-    let shortfall = judge(&census)?;
 
+    let unheard = shortfall.iter().flat_map(Shortfall::unheard);
+    let away = Vec::from_iter(BTreeSet::from_iter(unheard.chain(survey.silent())));
     let is_partial = may_be_partial && (by_scope.len() < topology.scopes.len() || shortfall.is_some());
     let is_whole = !is_partial && shortfall.is_none() && set_aside.is_empty();
     let root_line = lines.get_mut(&topology.root).expect("the root has a source");
     match &longest_log {
-        Some((_, reach)) if is_partial => course.make_partial(&census, reach),
+        Some((_, reach)) if is_partial => course.make_partial(away, reach),
         None if is_partial => return Err(root_line.failed("it did not answer")),
-        _ if shortfall.is_some() => course.make_short(&census),
+        _ if shortfall.is_some() => course.make_short(away),
         _ if is_whole => drop(root_line.ask(course.request_to_keep_logs()).await?),
         _ => {}
     }
@@ -138,7 +142,7 @@ pub async fn take_backup<S: Sink>(
     // one that has been idle while larger scopes were read.
     if is_whole
         && let Some(request) =
-            take_census(dialer, overview, false).await.request_to_record(&label.extent.frontier)
+            take_survey(dialer, overview, false).await.request_to_record(&label.extent.frontier)
         && let Ok(mut line) = open(&recorder).await
     {
         line.ask(request).await.ok();
@@ -152,10 +156,13 @@ impl Concession {
     fn allows(self, shortfall: &Shortfall, topology: &Topology) -> bool {
         match (self, shortfall) {
             (Self::MissingEdits | Self::Partial, _) => true,
-            (Self::OneRegion, Shortfall::Silent(silent)) => {
-                2 * silent.len() < topology.servers.len() && whole_region(silent, topology).is_some()
+            (Self::Outage, Shortfall::Silent(silent)) => {
+                // One alone matters only for what is parked.
+                silent.len() == 1
+                    || (2 * silent.len() < topology.servers.len() && whole_region(silent, topology).is_some())
             }
-            (Self::None | Self::OneRegion, _) => false,
+            (Self::Outage, Shortfall::Parked(_) | Shortfall::RollCall { .. } | Shortfall::Recovering) => true,
+            (Self::None | Self::Outage, _) => false,
         }
     }
 }
@@ -173,7 +180,7 @@ async fn note_date(dialer: &Dialer, overview: &Overview, unix_s: u64) -> bool {
     for &server in overview.present.keys().filter(|&&server| overview.serves(server, root)) {
         let Ok(mut line) = Line::open(dialer, overview, server, &Activity::default()).await else { continue };
         let (started, mut rounds) = (Instant::now(), 0);
-        while (started.elapsed() < CENSUS_PATIENCE || rounds < ROUNDS_MIN)
+        while (started.elapsed() < SURVEY_PATIENCE || rounds < ROUNDS_MIN)
             && let Ok(answer) = line.ask(BackupRequest::to_date(unix_s)).await
         {
             if answer.is_dated() {
@@ -186,7 +193,12 @@ async fn note_date(dialer: &Dialer, overview: &Overview, unix_s: u64) -> bool {
     false
 }
 
-fn choose_sources(course: &mut Course, overview: &Overview, concession: Concession) -> Result<Sources> {
+fn choose_sources(
+    course: &mut Course,
+    survey: &Survey,
+    overview: &Overview,
+    concession: Concession,
+) -> Result<Sources> {
     let topology = &overview.placement.topology;
     let mut sources = Sources::default();
     for &scope in topology.scopes.keys() {
@@ -197,7 +209,7 @@ fn choose_sources(course: &mut Course, overview: &Overview, concession: Concessi
             .keys()
             .copied()
             .filter(|&it| overview.answers_for(it, scope))
-            .min_by_key(lines_to);
+            .min_by_key(|host| (!survey.has_heard(*host), lines_to(host)));
         match (host, overview.keeper_of_set_aside(scope), concession) {
             (Some(host), ..) => drop(sources.by_scope.insert(scope, host)),
             (None, _, Concession::Partial) if scope != topology.root => course.leave_out(scope),
@@ -214,36 +226,32 @@ fn choose_sources(course: &mut Course, overview: &Overview, concession: Concessi
 }
 
 /// A member that is cut off from the rest counts as silent, since no cut of theirs will include what it holds.
-async fn take_census(dialer: &Dialer, overview: &Overview, asks_reach: bool) -> Census {
+async fn take_survey(dialer: &Dialer, overview: &Overview, asks_reach: bool) -> Survey {
     let topology = &overview.placement.topology;
     let activity = Activity::default();
     let ask = async |server| {
         let exchange = async {
             let mut line = Line::open(dialer, overview, server, &activity).await?;
-            let mut answers = vec![line.ask(Census::request()).await?];
+            let mut answers = vec![line.ask(Survey::request()).await?];
             if asks_reach {
-                answers.push(line.ask(Census::request_for_reach()).await?);
+                answers.push(line.ask(Survey::request_for_reach()).await?);
             }
             Result::Ok(answers)
         };
-        Some((server, activity.unless_silent(CENSUS_PATIENCE, exchange).await.ok()?.ok()?))
+        Some((server, activity.unless_silent(SURVEY_PATIENCE, exchange).await.ok()?.ok()?))
     };
     let present = topology.servers.keys().copied().filter(|server| overview.present.contains_key(server));
-    let mut census = Census::new(topology);
-    census.note_removed(&overview.placement);
+    let mut survey = Survey::new(topology);
     for (server, answers) in join_all(present.map(ask)).await.into_iter().flatten() {
-        answers.into_iter().for_each(|answer| census.on_answer(server, answer));
+        answers.into_iter().for_each(|answer| survey.on_answer(server, answer));
     }
-    census
+    survey
 }
 
 async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<()> {
     let (started, mut rounds) = (Instant::now(), 0);
     loop {
         rounds += 1;
-        if started.elapsed() > CENSUS_PATIENCE && rounds > ROUNDS_MIN {
-            course.take_any_cut();
-        }
         exchange(course, lines).await?;
         match course.label() {
             Some(_) if course.is_at_cut() => return Ok(()),
@@ -280,12 +288,25 @@ impl Line {
         let member = overview.placement.topology.servers.get(&server);
         let info = member.ok_or_else(|| BackupError::Interrupted(server, "it is no member".into()))?;
         let connected = activity
-            .unless_silent(CENSUS_PATIENCE, dialer.connect_noting(server, &info.address, activity))
+            .unless_silent(SURVEY_PATIENCE, dialer.connect_noting(server, &info.address, activity))
             .await
             .flatten();
         let (calls, answers) =
             connected.map_err(|error| BackupError::Interrupted(server, error.to_string()))?;
         Ok(Self { server, calls, answers })
+    }
+
+    /// A cut of this server's that has every receipt from before the first question under this name, or why there is none.
+    async fn hear_all_receipts(&mut self, name: u64) -> Result<std::result::Result<Position, Shortfall>> {
+        let started = Instant::now();
+        while started.elapsed() < CENSUS_PATIENCE {
+            self.calls.queue(&OperatorCall::Inquiry(Inquiry::Receipts(name, Whose::Anyone)));
+            if let OperatorAnswer::Inquiry(Finding::Receipts(Some(verdict))) = self.receive().await? {
+                return Ok(verdict);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        Err(self.failed("it did not say whether it has every receipt"))
     }
 
     async fn ask(&mut self, request: BackupRequest) -> Result<BackupAnswer> {
@@ -297,14 +318,21 @@ impl Line {
         self.calls.queue(&OperatorCall::Backup(request));
     }
 
-    /// Sends the requests that are queued, and waits for the answer to the oldest that has had none.
     async fn next_answer(&mut self) -> Result<BackupAnswer> {
+        match self.receive().await? {
+            OperatorAnswer::Backup(answer) => Ok(answer),
+            _ => Err(self.failed("it did not answer")),
+        }
+    }
+
+    /// Sends the requests that are queued, and waits for the answer to the oldest that has had none.
+    async fn receive(&mut self) -> Result<OperatorAnswer> {
         let patience = PATIENCE + time_on_a_thin_link(self.calls.queued_bytes());
         let answer = try_join(self.calls.flush(), self.answers.receive_unless_silent(patience)).await;
         match answer.map(|((), answer)| answer) {
-            Ok(OperatorAnswer::Backup(answer)) => Ok(answer),
             Ok(OperatorAnswer::Denied(reason)) => Err(self.failed(&reason)),
-            Ok(_) | Err(LinkError::TimedOut) => Err(self.failed("it did not answer")),
+            Ok(answer) => Ok(answer),
+            Err(LinkError::TimedOut) => Err(self.failed("it did not answer")),
             Err(error) => Err(self.failed(&error.to_string())),
         }
     }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use seamline_cluster::{Action, Current, RollStage, SessionId};
 use seamline_core::protocol::{Goodbye, Hello, OwnGroup, ToDevice, ToServer, Upload};
-use seamline_core::{DeviceId, Edit, LifeId, Negotiated, RunId, Scope, fail_point};
+use seamline_core::{DeviceId, Edit, LifeId, Moment, Negotiated, RunId, Scope, fail_point};
 use seamline_seam::Seams;
 use seamline_store::disk::Result;
 
@@ -42,6 +42,8 @@ pub(in crate::sessions) struct Couriers {
     /// Those that can take a step, in turn.
     due: VecDeque<Origin>,
     rows_left: usize,
+    /// See [`super::Peers::logs_heard_at`].
+    pub(super) logs_heard_at: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -53,6 +55,8 @@ struct Courier {
     waiting_runs: Vec<RunId>,
     /// The greeting whose cut it was told to give up.
     given_up: Option<Greeting>,
+    /// The group that was last found to follow a gap, and when it first was.
+    gap: Option<(OwnGroup, Moment)>,
     /// The group that has turned out to skip some.
     skipping: Option<OwnGroup>,
     /// Since its last receipt. After one, it uploads a group at a time, so that the others are not rejected with it.
@@ -351,7 +355,7 @@ impl Sessions {
         self.on_message(session, ToServer::Hello(hello), seams, current)
     }
 
-    /// The latest cut now has the page's causes. If it lacks the group before, that one is lost, or in quarantine.
+    /// The latest cut now has the page's causes. If a later census lacks the group before too, that one is lost, or in quarantine.
     fn upload_for(&mut self, origin: Origin, trip: Trip, seams: &mut Seams, current: &Current) -> Result<()> {
         let (state, (home, device)) = (current.state, origin);
         let Page { groups, removals } = self.read_page(origin, trip.first, current)?;
@@ -363,7 +367,15 @@ impl Sessions {
         let in_quarantine = earlier.map(|dot| kept_group(state, home, dot)).transpose()?.flatten();
         if !trip.is_late && first.sequence > state.mark(home, first.writer)? + 1 {
             self.end_trip(origin);
+            let logs_heard_at = self.couriers.logs_heard_at;
             let courier = self.courier(origin);
+            courier.gap.take_if(|(group, _)| *group != trip.first);
+            let (_, found_at) = *courier.gap.get_or_insert((trip.first, current.now));
+            // The groups before may be parked on a silent server. It chooses again at the next tick.
+            if logs_heard_at.is_none_or(|at| at < found_at) && !fail_point!("courier-skips-without-a-census")
+            {
+                return Ok(());
+            }
             courier.skipping = Some(trip.first);
             courier.step = Step::Greet(trip.first);
             self.couriers.make_due(origin);

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use seamline_cluster::{Current, Notice, SessionId};
 use seamline_core::protocol::{Goodbye, Hello, OwnGroup, ToDevice};
 use seamline_core::rights::{SealedRight, ShownSeals};
-use seamline_core::{Edit, Format, Op, Position, Scope, ServerId, WriterId, fail_point};
+use seamline_core::{Edit, Format, Moment, Op, Position, Scope, ServerId, WriterId, fail_point};
 use seamline_log::Census;
 use seamline_store::disk::Result;
 
@@ -34,6 +34,9 @@ use crate::cuts::marks_to_skip;
 pub struct Peers<'a> {
     /// Whether this server takes devices.
     pub is_fit: bool,
+    /// The latest moment since this server started of which, by its census, the cut has every group that is safe in any log. Some
+    /// may still be parked.
+    pub logs_heard_at: Option<Moment>,
     /// Whether a server takes devices, and has a scope. It may be this one.
     pub serves: &'a dyn Fn(ServerId, Scope) -> bool,
     /// Whether more than half of the members have a batch.
@@ -48,6 +51,8 @@ pub(super) struct Parking {
     /// The homes whose far host this is, and that no host serves. And those that it hosts, during a roll call.
     unserved: BTreeMap<Scope, Stage>,
     openings: u64,
+    /// The homes whose notices an earlier start of this server had left open.
+    inherited: BTreeSet<Scope>,
 }
 
 /// How far the notice for one of those has come.
@@ -179,6 +184,7 @@ impl Sessions {
         if peers.is_fit {
             self.call_the_regions_roll(&to_deliver, peers, current)?;
         }
+        self.couriers.logs_heard_at = peers.logs_heard_at;
         self.tend_couriers(&to_deliver, current)
     }
 
@@ -206,6 +212,11 @@ impl Sessions {
             if found.far_host != current.me || !found.is_open(current) {
                 continue;
             }
+            self.parking.inherited.extend((!clerk.is_own(version)).then_some(found.home));
+            // If this server has lost its disk, what it parked before may be only on a silent one.
+            let has_its_groups = peers.logs_heard_at.is_some()
+                || !self.parking.inherited.contains(&found.home)
+                || fail_point!("emptied-far-host-closes-its-notice");
             match self.parking.unserved.get_mut(&found.home).filter(|stage| **stage != Stage::Unasked) {
                 Some(stage) => {
                     let is_latest =
@@ -214,7 +225,7 @@ impl Sessions {
                         *stage = Stage::Spreading(cut);
                     }
                 }
-                None if clerk.own.is_empty() => {
+                None if has_its_groups && clerk.own.is_empty() => {
                     let closed = notice(found.home, None, current).write(current)?;
                     clerk.own.push_back((closed.scope, vec![closed]));
                 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use seamline_core::ServerId;
-use seamline_server::{BackupAnswer, BackupRequest, Census, Course, Label, Piece, SessionId, Tuning};
+use seamline_core::receipts::Whose;
+use seamline_server::{BackupAnswer, BackupRequest, Course, Label, Piece, SessionId, Survey, Tuning};
 
 use crate::dice::Dice;
 use crate::plan::Plan;
@@ -21,14 +22,15 @@ fn ask(world: &mut World, (server, line): (ServerId, u64), request: BackupReques
 /// A backup of what some servers host. It is partial unless those are all.
 fn back_up(world: &mut World, side: &[ServerId]) -> Verdict<(Label, Vec<Piece>)> {
     let topology = world.plan.topology.clone();
-    let (mut census, mut course) = (Census::new(&topology), Course::new(topology.clone()));
+    let (mut survey, mut course) = (Survey::new(&topology), Course::new(topology.clone()));
     for &member in side {
-        for request in [Census::request(), Census::request_for_reach()] {
-            census.on_answer(member, ask(world, (member, 0), request));
+        for request in [Survey::request(), Survey::request_for_reach()] {
+            survey.on_answer(member, ask(world, (member, 0), request));
         }
     }
-    course.include(&census);
-    let (first, reach) = census.longest_log(|_| true).unwrap();
+    let (first, reach) = survey.longest_log(|_| true).unwrap();
+    let name = world.now.as_micros() as u64;
+    catch_moment(world, "the census ends", |world| world.ask_census(first, name, Whose::Anyone).is_some())?;
     let mut lines = BTreeMap::new();
     for (&scope, line) in topology.scopes.keys().zip(1..) {
         match [first].iter().chain(side).find(|&&server| topology.is_host(server, scope)) {
@@ -37,7 +39,7 @@ fn back_up(world: &mut World, side: &[ServerId]) -> Verdict<(Label, Vec<Piece>)>
         }
     }
     if side.len() < topology.servers.len() {
-        course.make_partial(&census, &reach);
+        course.make_partial(survey.silent(), &reach);
     }
     let mut pieces = Vec::new();
     catch_moment(world, "the backup is written", |world| {
