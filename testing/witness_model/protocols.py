@@ -42,10 +42,11 @@ BY_A_CARRIER = ("lost: lost marker + power cut", "unaware: power cut + snapshot"
 BY_ANY_LOSS = ("lost: lost marker + power cut", "lost: lost witness + power cut", "lost: power cut + restore")
 
 PROTOCOLS = {
-    # The product's two. It takes the second where it can.
+    # The product's three. It takes the last that it can.
     "three-syncs": Protocol(THREE_SYNCS, first=THREE_SYNCS, saves_names=False),
+    "borne-in-three-syncs": Protocol(BORNE_FIRST, fallback=THREE_SYNCS, saves_names=False),
     "borne": Protocol(BORNE, fallback=THREE_SYNCS),
-    # The second, with one of its rules broken.
+    # The last, with one of its rules broken.
     "borne-on-any-file-system": Protocol(BORNE, BY_A_RESTORE, saves_names=False),
     "borne-from-the-first-write": Protocol(BORNE, (), ("stranded: power cut",), first=BORNE),
     "borne-renamed-before-written": Protocol("rename write:marker sync:named copy write:ring sync:ring finish tell", BY_A_RESTORE),

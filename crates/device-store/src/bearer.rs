@@ -13,7 +13,11 @@
 //! disk had. A tool that writes into the bearer does so by a name that the backup has. And no other write takes that number.
 //!
 //! So a rename may only go ahead of the sync while the bearer has the last witness, durably. Otherwise, as in a run's first
-//! write, it is synced first, and then renamed, and then its directory is synced.
+//! write or on a file system that does not [save names](saves_names), it is synced, then renamed, and then its directory is synced.
+//!
+//! Some tools rename a file that has the bytes of one which they would restore. So before each rename the bearer's bytes differ,
+//! durably, from all that it had under earlier witnesses. A new head sees to that. Since a close blanks the head, the file also
+//! grows by a byte in each run, and at each witness that it does not bear. It never shrinks.
 //!
 //! If the bearer's head is damaged, the copy stands in. The marker's name gives away a copy that is behind, as it does any witness.
 
@@ -43,6 +47,19 @@ impl Bearer {
             file.read_to_end(&mut bytes)?;
         }
         Ok((Self { sectors: SectorFile::after_head(file, &bytes), mark: None }, bytes))
+    }
+
+    /// Adds a byte, which takes no room. The next sync saves it.
+    pub fn lengthen(&self) -> io::Result<()> {
+        self.sectors.file.set_len(self.sectors.file.metadata()?.len() + 1)
+    }
+
+    /// Empties it durably, but for its length.
+    pub fn erase(&mut self) -> io::Result<()> {
+        self.mark = None;
+        let bytes = self.sectors.file.metadata()?.len();
+        self.sectors.erase(FRAME_SECTOR)?;
+        self.sectors.file.set_len(bytes)
     }
 
     /// Has it testify to nothing, with no sync. The witness's own file must have the last witness, durably.

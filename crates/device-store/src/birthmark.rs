@@ -2,8 +2,8 @@
 //!
 //! A file that a restore makes may get the inode number of the one that it has just deleted. No tool can set a `ctime`, but the
 //! marker's own moves at each rename. So a folder, `witness.born-7`, is renamed with the marker, and has one empty file that never
-//! changes. That file's `ctime` is part of the marker's fingerprint. A restore that leaves only the backup's marker leaves only
-//! the backup's folder too, and has had to make that file afresh.
+//! changes. That file's `ctime` is part of the marker's fingerprint. A restore that deletes the folder has to make that file
+//! afresh. One that leaves the folder leaves it ahead of the witness, where no crash does: it moves only to a durable mark.
 //!
 //! A `chmod` or `chown` of that file therefore counts as a restore.
 
@@ -44,6 +44,11 @@ impl Birthmark {
     /// Its part of the fingerprint, which is zero if there is none.
     pub fn digest(&self) -> u32 {
         self.latest.map_or(0, |(_, digest)| digest)
+    }
+
+    /// The highest number of any folder, whether that has its file or not.
+    pub fn furthest(&self) -> u64 {
+        self.others.iter().copied().chain(self.latest.map(|(number, _)| number)).max().unwrap_or(0)
     }
 
     /// Whether it may have been made for a witness that was then never written.

@@ -2,7 +2,8 @@
 //!
 //! A backup tool can put back a file's bytes and times, and leave its inode as it was. That looks just like a `chmod`.
 //! So the marker is renamed each time that the witness is written, from `witness.at-7` to `witness.at-8`, and the
-//! witness records that number and the marker's [`fingerprint`]. No tool renames the marker back:
+//! witness records that number and the marker's [`fingerprint`]. A tool renames a file only to spare copying the same
+//! bytes, and the marker [never has the same bytes again](super::bearer). So no tool renames it back:
 //!
 //! | a restore that | leaves |
 //! | --- | --- |
@@ -16,7 +17,7 @@
 //! Each write takes two numbers. The marker moves to the second when the journal, too, has the witness's frame. That
 //! rename needs no sync.
 //!
-//! The marker is empty, unless it [bears](super::bearer) the witness itself. It can then be one number ahead.
+//! A marker that [bears](super::bearer) the witness itself can be one number ahead.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -115,7 +116,8 @@ impl Marker {
             latest = Some(Mark { number, fingerprint });
             undated = if_undated(&file, &birthmark);
         }
-        let highest = latest.iter().chain(&recorded).map(|mark| mark.number).max().unwrap_or(0);
+        let highest =
+            latest.iter().chain(&recorded).map(|mark| mark.number).fold(birthmark.furthest(), u64::max);
         let directory = File::open(&directory_path)?;
         Ok(Self {
             saves_names: bearer::saves_names(&directory),
@@ -146,9 +148,15 @@ impl Marker {
         self.last_number = self.last_number.max(mark.ahead().number);
     }
 
-    /// Whether it may [bear](super::bearer) the witness. No sync of the marker would save the rename of a birthmark.
+    /// Whether it may [bear](super::bearer) the witness. Otherwise it stays empty, and no rename of it can hide a restore:
+    /// a birthmark shows that, and a browser lets no tool at single files.
     pub fn may_bear(&self) -> bool {
-        self.saves_names && self.undated.is_none()
+        self.undated.is_none() && !seamline_platform::IS_BROWSER
+    }
+
+    /// The highest number that a birthmark's folder has.
+    pub fn furthest_birthmark(&self) -> u64 {
+        self.birthmark.furthest()
     }
 
     /// Whether no mark has been given out since this one.
@@ -203,9 +211,10 @@ impl Marker {
         Ok(Mark { number: self.last_number, ..latest })
     }
 
-    /// Like [`Self::next`], for a witness that is saved by [`Self::move_ahead`]. None unless the mark `borne` was the last.
+    /// Like [`Self::next`], for a witness that is saved by [`Self::move_ahead`]. None unless the mark `borne` was the last,
+    /// and this file system saves a name with its file.
     pub fn next_ahead(&mut self, borne: Mark) -> Option<Mark> {
-        self.is_last(borne).then(|| {
+        (self.saves_names && self.is_last(borne)).then(|| {
             self.last_number = self.last_number.saturating_add(2);
             Mark { number: self.last_number, ..borne }
         })

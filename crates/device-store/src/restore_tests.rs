@@ -9,9 +9,9 @@ use tempfile::TempDir;
 
 use super::*;
 
-/// Shell commands that put `backup` back as `till`. The last three do what rsync does: by default, with `--inplace`, and
-/// with `--inplace --delete`.
-const RESTORES: [&str; 9] = [
+/// Shell commands that put `backup` back as `till`. The last four do what rsync does by default, with `--inplace` and
+/// with `--inplace --delete`, and what `rclone sync --track-renames` does.
+const RESTORES: [&str; 10] = [
     "cp -a backup/. till",
     "cp -r backup/. till",
     "cp -p backup/device.* backup/witness till",
@@ -21,6 +21,8 @@ const RESTORES: [&str; 9] = [
     "for f in $(ls backup); do cp -p backup/$f till/new && mv till/new till/$f; done",
     "for f in $(ls backup); do cmp -s backup/$f till/$f || cp -p backup/$f till/$f; done",
     "for f in $(ls till); do [ -e backup/$f ] || rm till/$f; done; cp -p backup/* till",
+    "for f in $(ls till); do [ -e backup/$f ] && continue; for g in $(ls backup); do \
+     if [ ! -e till/$g ] && cmp -s till/$f backup/$g; then mv till/$f till/$g; fi; done; rm -f till/$f; done; cp -p backup/* till",
 ];
 
 /// A folder with a device's files in `till`.
@@ -82,6 +84,52 @@ fn a_backup_that_lacks_a_sale_is_noticed_however_and_whenever_it_is_put_back() {
             assert_eq!(folder.open(run + 1).1, witness(run, 0), "only once: {restore}");
         }
     }
+}
+
+#[test]
+fn so_is_a_backup_of_a_closed_device_whichever_file_has_taken_the_later_witness() {
+    for (restore, is_borne) in itertools::iproduct!(RESTORES, [true, false]) {
+        let folder = Folder::new();
+        drop(folder.open(1));
+        folder.run("cp -a till backup");
+        if is_borne {
+            drop(folder.open(2));
+        } else {
+            let (mut file, ..) = take_witness(&folder.0.path().join("till/witness")).unwrap();
+            file.amend(witness(1, 1).unwrap()).unwrap();
+        }
+        folder.run(restore);
+        assert_eq!(folder.open(3).1, None, "{restore}");
+    }
+}
+
+#[test]
+fn a_later_backup_is_noticed_after_an_earlier_one_has_been_put_back_and_has_traded() {
+    for (first, second) in itertools::iproduct!(RESTORES, RESTORES) {
+        let folder = Folder::new();
+        drop(folder.open(1));
+        folder.run("cp -a till backup");
+        folder.open(2).0.sync(witness(2, 1)).unwrap();
+        folder.run("cp -a till later");
+        folder.run(first);
+        folder.open(3).0.sync(witness(3, 1)).unwrap();
+        folder.run("rm -r backup && mv later backup");
+        folder.run(second);
+        assert_eq!(folder.open(4).1, None, "{first}, and then {second}");
+    }
+}
+
+/// A birthmark that is there counts, also where files have creation times.
+#[test]
+fn a_birthmark_is_a_restore_if_it_is_ahead_of_the_witness_and_none_if_it_is_behind() {
+    let folder = Folder::new();
+    folder.run("mkdir -p till/witness.born-0 && touch till/witness.born-0/mark");
+    drop(folder.open(1));
+    folder.run("mv till/witness.born-* till/witness.born-1");
+    assert_eq!(folder.open(2).1, witness(1, 0));
+    folder.run("mv till/witness.born-* till/witness.born-1000");
+    assert_eq!(folder.open(3).1, None);
+    assert_eq!(folder.open(4).1, witness(3, 0));
 }
 
 #[test]
