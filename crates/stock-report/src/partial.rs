@@ -166,6 +166,10 @@ impl<S: RowSource> RowSource for Lenient<'_, S> {
         self.or_empty(read.scope, self.source.fetch_from_one_cut(read)).await
     }
 
+    fn is_forbidden(error: &S::Error) -> bool {
+        S::is_forbidden(error)
+    }
+
     fn has_summaries(&self) -> bool {
         self.source.has_summaries()
     }

@@ -24,6 +24,11 @@ pub trait RowSource: Sync {
         false
     }
 
+    /// Whether an error means that the reader's role does not allow the read.
+    fn is_forbidden(_: &Self::Error) -> bool {
+        false
+    }
+
     /// Whether its hosts work summaries out, so that one costs far less than its rows.
     fn has_summaries(&self) -> bool {
         false
