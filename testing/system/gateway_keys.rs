@@ -39,11 +39,11 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
     let sessions = async || cluster.report(3).await.map(|report| report.status.sessions);
     eventually("server 3 to have no devices", async || sessions().await == Some(0)).await;
     let retrying = async {
-        let restore = async {
+        let put_back = || {
             copy_directory(&cluster, "backup", "web");
             cluster.let_name_reach("web", &[3]);
         };
-        let gateway = gateway.restart(&cluster, Signal::SIGKILL, restore).await;
+        let gateway = gateway.restore(&cluster, put_back).await;
         (gateway, shop.post("/v1/sales", "key", &body).await)
     };
     let mending = async {
@@ -123,7 +123,7 @@ async fn assert_one_answer(
     mend: impl AsyncFnOnce(),
 ) {
     let mut retrying = pin!(async {
-        let gateway = gateway.restart(cluster, Signal::SIGKILL, async { snapshot.roll_back(cluster) }).await;
+        let gateway = gateway.restore(cluster, || snapshot.roll_back(cluster)).await;
         (gateway, shop.post("/v1/sales", "key", &beer()).await)
     });
     let (_gateway, again) = match timeout(Duration::from_secs(10), &mut retrying).await {

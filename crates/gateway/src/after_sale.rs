@@ -64,7 +64,7 @@ pub(super) async fn erase(
     let answer = gateway.commands.erase(unkeyed(request).await?, Duration::MAX).await?;
     // With no edits, this stands for every group so far.
     let commit = gateway.commands.device.commit(|_| Ok::<_, Error>(()))?;
-    Ok((status_once_saved(&commit).await?, Json(answer)).into_response())
+    Ok((status_once_saved(&gateway.commands.device, &commit).await?, Json(answer)).into_response())
 }
 
 /// Keeps the orders that the gateway follows ready for a search.

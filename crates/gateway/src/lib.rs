@@ -10,7 +10,7 @@
 //! | `door`, `places`, `desk` | turning a crowd away, how many requests may be under way, and the thread that sells |
 //! | `problem` | errors, as HTTP has them |
 //! | `monitoring` | health, readiness and metrics |
-//! | `once`, `turns`, `refusals`, `owners` | idempotency keys, and which of a site's gateways has each |
+//! | `once`, `turns`, `refusals`, `owners`, `folder` | idempotency keys, and which gateway and which copy of it has each |
 //! | `delivery`, `feed`, `snapshot`, `changes` | the record of what has changed, and the stream that is read from it |
 
 mod after_sale;
@@ -21,6 +21,7 @@ mod delivery;
 mod desk;
 mod door;
 mod feed;
+mod folder;
 mod monitoring;
 mod once;
 mod owners;
@@ -50,6 +51,7 @@ use tokio::time::timeout;
 use self::bearer::Bearers;
 use self::changes::{Changes, Recorder};
 use self::desk::Desk;
+use self::folder::Folder;
 use self::monitoring::Monitoring;
 pub use self::once::KEY_BYTES_MAX;
 use self::once::Once;
@@ -88,8 +90,6 @@ struct Gateway {
     desk: Arc<Desk>,
     once: Once,
     changes: Changes,
-    /// Where callers may write. The role is not enough, since that lets the gateway write the books and its own answers.
-    writable: Vec<Shape>,
     /// Whether its role may not keep answers. It then takes no keys, and changes nothing.
     only_reads: bool,
     /// The days whose sales are in the stream, if not all are.
@@ -119,10 +119,11 @@ pub async fn run<Stop: Future<Output = ()>>(
         let followed = followed(&device, &books, follow.into_iter().chain(write).collect());
         let address = listener.local_addr()?;
         let running = async {
-            let (once, clerk) = Once::new(device.clone(), keys, refusal_time)?;
+            let (once, clerk) = Once::new(device.clone(), keys, refusal_time, writable)?;
+            let folder = Folder::new(device.clone(), &directory, once.shape());
             let Shape { scope, prefix } = once.shape();
             let only_reads = !device.topology()?.permit(device.identity()).may_write(*scope, prefix);
-            let keys = (!only_reads).then_some(&once);
+            let keys = (!only_reads).then_some((&once, &folder));
             let (commands, changes, recorder) = start(&device, &directory, keys, followed).await?;
             let places = Places::new(device.clone());
             let gateway = Arc::new(Gateway {
@@ -132,7 +133,6 @@ pub async fn run<Stop: Future<Output = ()>>(
                 desk: Arc::clone(&desk),
                 once,
                 changes,
-                writable,
                 only_reads,
                 days,
             });
@@ -145,6 +145,7 @@ pub async fn run<Stop: Future<Output = ()>>(
             tokio::spawn(after_sale::keep_indexed(Arc::clone(&gateway), books));
             tokio::select! {
                 outcome = recorder.run() => outcome,
+                outcome = folder.until_superseded() => outcome,
                 never = gateway.once.share_keys() => match never {},
                 never = desk.run(Box::pin(clerk.run())) => match never {},
             }
@@ -167,12 +168,16 @@ pub async fn run<Stop: Future<Output = ()>>(
 async fn start(
     device: &Device,
     directory: &Path,
-    keys: Option<&Once>,
+    keys: Option<(&Once, &Folder)>,
     followed: Vec<Shape>,
 ) -> Result<(Commands, Changes, Recorder)> {
     let mut wanted = followed.clone();
-    wanted.extend(keys.iter().flat_map(|once| [once.shape().clone(), once.owners.shape()]));
-    let (commands, catalog) = (Commands::for_crowds(device.clone())?, Catalog::shapes(device));
+    let (mut commands, catalog) = (Commands::for_crowds(device.clone())?, Catalog::shapes(device));
+    if let Some((once, folder)) = keys {
+        folder.check_unmarked().await?;
+        wanted.extend([once.shape().clone(), once.owners.shape()]);
+        commands.till = commands.till.sharing_callers(once.owners.notices());
+    }
     for shape in device.shapes()?.iter().filter(|shape| !wanted.contains(shape) && !catalog.contains(shape)) {
         device.unwatch(shape.scope, &shape.prefix)?;
     }
@@ -183,8 +188,9 @@ async fn start(
         tracing::warn!(waiting_for = ?device.status()?.waiting_for, "not serving until it has caught up");
     }
     device.catch_up().await?;
-    if let Some(once) = keys {
+    if let Some((once, folder)) = keys {
         once.recover_keys().await?;
+        folder.take_over().await?;
         once.take_keys().await?;
     }
     let (changes, recorder) = Changes::open(device, &directory.join("changes.db"), followed).await?;

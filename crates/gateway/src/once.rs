@@ -19,8 +19,11 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use seamline_api::commands::{Reply, done, within};
 use seamline_api::failure::{Code, Failure};
+use seamline_api::request::Edit;
+use seamline_core::protocol::Bar;
 use seamline_core::{Incarnation, ServerId, Topology, codec};
 use seamline_device::{Commit, Device, Error, Scope, Shape, StockChanges, StockError, Transaction, View};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -44,7 +47,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 const HEEDING_TIME: Duration = Duration::from_secs(3);
 const CONSULTATIONS_MAX: usize = 8;
 /// Begins the names of the gateway's own rows among its keys, which are all ASCII.
-const OWN_SIGN: char = '§';
+pub const OWN_SIGN: char = '§';
 
 pub struct Once {
     device: Device,
@@ -52,6 +55,8 @@ pub struct Once {
     pub owners: Owners,
     turns: Arc<Turns>,
     refusals: Refusals,
+    /// Where callers may write. The role is not enough, since that lets the gateway write the books and its own answers.
+    writable: Vec<Shape>,
 }
 
 /// One request, and the row in which its answer is kept.
@@ -61,6 +66,8 @@ pub struct Attempt {
     request_digest: String,
     /// The ways in which the idempotency key may be stored, beginning with how it was sent.
     spellings: Vec<String>,
+    /// Those of the caller's own rows, whatever the route.
+    edits: Vec<Edit>,
 }
 
 impl Once {
@@ -70,17 +77,24 @@ impl Once {
         device: Device,
         key_prefix: String,
         refusal_time: Option<Duration>,
+        writable: Vec<Shape>,
     ) -> Result<(Self, Clerk), Error> {
         let owners = Owners::new(device.clone(), key_prefix)?;
         let (shape, turns) = (owners.own_rows(), Arc::default());
         let (refusals, clerk) =
             Refusals::new(device.clone(), shape.clone(), Arc::clone(&turns), refusal_time);
-        Ok((Self { device, shape, owners, turns, refusals }, clerk))
+        Ok((Self { device, shape, owners, turns, refusals, writable }, clerk))
     }
 
     /// The rows of its own keys.
     pub fn shape(&self) -> &Shape {
         &self.shape
+    }
+
+    /// Whether this disk has ever been ready to answer keys.
+    pub fn has_served(&self) -> Result<bool, Error> {
+        let [_, hosts] = self.own_names();
+        self.device.peek(|view| view.has_memo(&hosts))
     }
 
     /// Asks for the gateway's share of new keys, and waits until it has that, or only other gateways can give it.
@@ -270,7 +284,9 @@ impl Once {
         spellings.dedup();
         let row_key = self.used_key(&self.shape.prefix, &spellings)?;
         let row_key = row_key.unwrap_or_else(|| format!("{}{key}", self.shape.prefix));
-        Ok(Attempt { scope: self.shape.scope, key: row_key, request_digest, spellings })
+        let edits = body.get("edits").filter(|edits| !edits.is_null()).map(Vec::deserialize);
+        let edits = edits.transpose().map_err(Problem::bad_request)?.unwrap_or_default();
+        Ok(Attempt { scope: self.shape.scope, key: row_key, request_digest, spellings, edits })
     }
 
     /// The key of an answer's row under a gateway's prefix, if that gateway has answered, or has tried a change to stock.
@@ -312,7 +328,10 @@ impl Once {
         work: impl Future<Output = Reply>,
     ) -> Result<Response, Problem> {
         let turn = self.turn(attempt).await?;
-        if matches!(self.recorded(attempt), Ok(Some(_))) && self.may_be_lost(attempt)? {
+        if matches!(self.recorded(attempt), Ok(Some(_)))
+            && self.may_be_lost(attempt)?
+            && quarantining_bar(&self.device)?.is_none()
+        {
             let outcome = self.change_stock(attempt, scope, changes).await;
             // A new disk only suspects a loss, so its answer stands unless the seam refuses.
             if self.knows_of_a_loss(attempt)? {
@@ -322,6 +341,7 @@ impl Once {
         self.answer_in_turn(turn, attempt, work).await
     }
 
+    /// Every keyed request comes through here. It replays first, since an answer stands whatever has changed since.
     async fn answer_in_turn(
         &self,
         turn: Turn,
@@ -331,7 +351,9 @@ impl Once {
         let (answer, is_replay) = match self.recorded(attempt) {
             Ok(Some(answer)) => (answer, true),
             Ok(None) => {
+                self.check_not_quarantined()?;
                 self.check_owner(attempt)?;
+                self.check_writable(&attempt.edits)?;
                 // If this fails, the next start only waits for more servers.
                 self.note_hosts().ok();
                 let answer = work.await?;
@@ -355,7 +377,7 @@ impl Once {
                 None => attempt.record(transaction, answer.clone()),
             })?;
         drop(turn);
-        let status = status_once_saved(&commit).await?;
+        let status = status_once_saved(&self.device, &commit).await?;
         Ok((status, is_replay.then_some([("idempotent-replayed", "true")]), Json(answer)).into_response())
     }
 
@@ -454,6 +476,30 @@ impl Once {
         if request_digest == attempt.request_digest { Ok(Some(answer)) } else { Err(Problem::KeyReused) }
     }
 
+    /// Its replacement may have answered the key, unseen. So the error is not one that says that nothing has happened.
+    fn check_not_quarantined(&self) -> Result<(), Failure> {
+        quarantining_bar(&self.device)?.map_or(Ok(()), |bar| {
+            let message = format!("this gateway takes no new key, so ask the one that replaces it: {bar}");
+            Err(Failure::new(Code::Unavailable, message))
+        })
+    }
+
+    fn check_writable(&self, edits: &[Edit]) -> Result<(), Failure> {
+        for edit in edits {
+            let scope = edit.scope.unwrap_or(self.shape.scope);
+            let is_writable = |key: &str| {
+                self.writable.iter().any(|shape| shape.covers(scope, key))
+                    && !self.owners.shape().covers(scope, key)
+            };
+            if let Some(key) = edit.keys().find(|key| !is_writable(key)) {
+                let message =
+                    format!("callers may not write {key:?} in {scope}: see the gateway's option --write");
+                return Err(Failure::new(Code::Rejected, message));
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless a key that has no answer here is this gateway's. The attempt must have its turn.
     fn check_owner(&self, attempt: &Attempt) -> Result<(), Problem> {
         if self.device.peek(|view| attempt.has_rows(view))? {
@@ -471,7 +517,7 @@ impl Once {
 impl Attempt {
     /// One that only names rows.
     fn at(scope: Scope, key: String, request_digest: String) -> Self {
-        Self { scope, key, request_digest, spellings: Vec::new() }
+        Self { scope, key, request_digest, spellings: Vec::new(), edits: Vec::new() }
     }
 
     /// The row that has the digest of a change to stock which a seam may have made, although it has no answer yet.
@@ -512,11 +558,17 @@ fn is_refusal(outcome: &Result<(), Error>) -> bool {
     matches!(outcome, Err(Error::Stock(StockError::Change { .. } | StockError::KeptElsewhere(_))))
 }
 
-/// 200 if a commit soon reaches two servers, and otherwise 202.
-pub async fn status_once_saved(commit: &Commit<()>) -> Result<StatusCode, Error> {
+/// Why the device's uploads go into quarantine, if it knows that they do.
+fn quarantining_bar(device: &Device) -> Result<Option<Bar>, Error> {
+    Ok(device.bar()?.filter(|bar| *bar != Bar::Expired))
+}
+
+/// 200 if a commit soon reaches two servers, and otherwise 202. A receipt from quarantine does not count.
+pub async fn status_once_saved(device: &Device, commit: &Commit<()>) -> Result<StatusCode, Error> {
     commit.saved().await?;
     let is_received = matches!(timeout(RECEIPT_TIME, commit.received()).await, Ok(Ok(())));
-    Ok(if is_received { StatusCode::OK } else { StatusCode::ACCEPTED })
+    let is_in_books = is_received && quarantining_bar(device).is_ok_and(|bar| bar.is_none());
+    Ok(if is_in_books { StatusCode::OK } else { StatusCode::ACCEPTED })
 }
 
 /// The IETF's draft sends a key as a quoted string, and most clients send it bare. Quotes that hold nothing, or that hold

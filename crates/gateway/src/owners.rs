@@ -86,6 +86,11 @@ impl Owners {
         Shape::new(self.device.home(), PREFIX)
     }
 
+    /// One row for each gateway that has started at the site.
+    pub fn notices(&self) -> Shape {
+        Shape::new(self.device.home(), NOTICE_PREFIX)
+    }
+
     /// The answers of the gateways that have this one's name.
     pub fn own_rows(&self) -> Shape {
         Shape::new(self.device.home(), format!("{PREFIX}{}/", escaped(&self.device.identity().name)))

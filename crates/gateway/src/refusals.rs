@@ -114,12 +114,12 @@ async fn write_all(device: &Device, rows: &Shape, mut queue: mpsc::Receiver<Refu
         let others = iter::from_fn(|| queue.try_recv().ok());
         let refusals = Vec::from_iter(iter::once(first).chain(others).take(ROWS_MAX));
         match write(&refusals) {
-            commit @ Ok(_) => drop(answering.spawn(answer(refusals, commit))),
+            commit @ Ok(_) => drop(answering.spawn(answer(device.clone(), refusals, commit))),
             // One row that cannot be written must fail no other.
             Err(_) => {
                 for refusal in refusals {
                     let commit = write(std::slice::from_ref(&refusal));
-                    answering.spawn(answer(vec![refusal], commit));
+                    answering.spawn(answer(device.clone(), vec![refusal], commit));
                 }
             }
         }
@@ -127,10 +127,10 @@ async fn write_all(device: &Device, rows: &Shape, mut queue: mpsc::Receiver<Refu
 }
 
 /// Ends the turns now, and answers once the rows are as safe as they will soon be.
-fn answer(refusals: Vec<Refusal>, commit: Result<Commit, Error>) -> impl Future<Output = ()> {
+fn answer(device: Device, refusals: Vec<Refusal>, commit: Result<Commit, Error>) -> impl Future<Output = ()> {
     let replies = Vec::from_iter(refusals.into_iter().map(|refusal| refusal.reply));
     async move {
-        let status = async { status_once_saved(&commit?).await }.await;
+        let status = async { status_once_saved(&device, &commit?).await }.await;
         for reply in replies {
             reply.send(status.clone()).ok();
         }

@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use super::Gateway;
 use super::problem::Problem;
-use super::routes::{Answer, Keyed, at_desk, check_no_codes, check_sale, check_writable, definite, unkeyed};
+use super::routes::{Answer, Keyed, at_desk, check_no_codes, check_sale, definite, unkeyed};
 
 pub(super) async fn reserve(
     State(gateway): State<Arc<Gateway>>,
@@ -47,7 +47,6 @@ pub(super) async fn confirm(
 async fn confirm_once(gateway: Arc<Gateway>, confirmation: Keyed<Confirm>) -> Result<Response, Problem> {
     let (attempt, confirm) = confirmation.attempt(&gateway, "confirm")?;
     check_no_codes(confirm.codes)?;
-    check_writable(&gateway, &confirm.edits)?;
     let mut has_failed = false;
     let confirming = gateway
         .commands

@@ -149,7 +149,9 @@ async fn admit(
     http::recognise(&request);
     if gateway.only_reads && request.method() == Method::POST && request.uri().path() != "/v1/orders/search" {
         let message = "this gateway only reads, since its role may not write `gateway/`: send that to one whose role may";
-        return Err(Failure::new(Code::Rejected, message).into());
+        // One whose role has been narrowed may have answered this very key.
+        let code = if gateway.once.has_served()? { Code::Unavailable } else { Code::Rejected };
+        return Err(Failure::new(code, message).into());
     }
     let is_small = request.method() == Method::POST && has_small_body(&request);
     let kind = match request.uri().path() {
@@ -181,7 +183,6 @@ async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<R
 async fn sell_once(gateway: Arc<Gateway>, sale: Keyed<Sell>) -> Result<Response, Problem> {
     let (attempt, sell) = sale.attempt(&gateway, "sell")?;
     check_sale(&sell)?;
-    check_writable(&gateway, &sell.edits)?;
     let selling = async {
         let answer = gateway
             .commands
@@ -213,7 +214,6 @@ pub(super) fn definite(answer: Value) -> Result<Value, Failure> {
 
 async fn refund(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
     let (attempt, refund): (_, Refund) = keyed(&gateway, "refund", request).await?;
-    check_writable(&gateway, &refund.edits)?;
     // As with any read, a page of the order fails by itself if it does not come.
     let refunding = gateway.commands.refund(refund, Duration::MAX, |transaction, receipt| {
         attempt.record(transaction, show::refunded(receipt))
@@ -287,25 +287,8 @@ fn check_no_key(in_body: Option<String>) -> Result<(), Problem> {
     }
 }
 
-pub(super) fn check_writable(gateway: &Gateway, edits: &[Edit]) -> Result<(), Problem> {
-    for edit in edits {
-        let scope = gateway.commands.scope(edit.scope);
-        let is_writable = |key: &str| {
-            gateway.writable.iter().any(|shape| shape.covers(scope, key))
-                && !gateway.once.owners.shape().covers(scope, key)
-        };
-        if let Some(key) = edit.keys().find(|key| !is_writable(key)) {
-            let message =
-                format!("callers may not write {key:?} in {scope}: see the gateway's option --write");
-            return Err(Failure::new(Code::Rejected, message).into());
-        }
-    }
-    Ok(())
-}
-
 async fn commit(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
     let (attempt, Edits { edits }) = keyed(&gateway, "commit", request).await?;
-    check_writable(&gateway, &edits)?;
     let committing = async {
         let commit = gateway.commands.device.commit(|transaction| {
             gateway.commands.apply(transaction, &edits)?;

@@ -126,7 +126,7 @@ impl Till {
                 part.iter()
                     .try_for_each(|it| transaction.erase(&it.entry, it.version, it.details.bytes.clone()))
             };
-            group = self.device.transact(erase).await?.dot();
+            group = self.amend(erase).await?.dot();
         }
         for Target { entry, version, details, .. } in &targets {
             let copies = rows.iter_mut().filter(|copy| copy.key == entry.key);
@@ -161,7 +161,7 @@ impl Till {
             }
             record(transaction, key, lasting.version())
         };
-        Ok(self.device.transact(bind).await?.dot())
+        Ok(self.amend(bind).await?.dot())
     }
 }
 

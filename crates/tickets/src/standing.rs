@@ -99,6 +99,18 @@ impl Standing {
 }
 
 impl Till {
+    /// For a till whose app may ask it about a reservation that another device made, as a web shop asks its gateways. Each such
+    /// device, this one too, has one row under `fellows`, which the device must watch.
+    #[must_use]
+    pub fn sharing_callers(self, fellows: Shape) -> Self {
+        Self { fellows: Some(fellows), ..self }
+    }
+
+    fn has_fellows(&self) -> Result<bool, DeviceError> {
+        let Some(Shape { scope, prefix }) = &self.fellows else { return Ok(false) };
+        self.device.peek(|view| Ok(view.scan_after(*scope, prefix, None, 2)?.len() > 1))
+    }
+
     /// How the sale of a name stands, if that name has no live reservation. What it tells of is saved.
     pub(crate) async fn standing(&self, name: &SaleName, purpose: Purpose<'_>) -> Result<Standing, Error> {
         match (self.remembered(name).await?, purpose) {
@@ -254,7 +266,7 @@ impl Till {
         // Nothing tells a namesake that was replaced from one that is offline, and has confirmed the sale.
         let identity = self.device.identity();
         let is_namesake = |(tag, name)| name == identity.name && tag != identity.device.tag();
-        let may_be_anothers = name.id.is_stamped() || {
+        let may_be_anothers = name.id.is_stamped() || self.has_fellows()? || {
             // It is empty for a role that may not read it, which therefore cannot rule a namesake out.
             let roster = Roster::fetch(&self.device, self.device.home()).await?;
             roster.devices().next().is_none() || roster.devices().any(is_namesake)

@@ -52,7 +52,7 @@ impl Till {
         let entries_seen = order.entries_seen().await;
         let erased_ms = self.datelines.date_of(&self.device, order.sale()).await?;
         let author = self.device.identity();
-        let commit = self.device.transact(|transaction| {
+        let commit = self.amend(|transaction| {
             let date_ms =
                 date_of_row(transaction, order.sale(), &order.entries(transaction)?)?.max(erased_ms);
             let order = order.read_to_change(transaction, Whose::Lines)?;

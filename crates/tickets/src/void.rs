@@ -134,7 +134,7 @@ impl Till {
         let open = self.open_to_void(&last).await?;
         let (author, has_every_correction) =
             (self.device.identity(), self.has_sold_since_restore(&last.sale)?);
-        let commit = self.device.transact(|transaction| {
+        let commit = self.amend(|transaction| {
             // It was the last sale when the void was asked for, whatever has been sold since.
             let last = unchanged(transaction, last, sale)?;
             let order = Order::as_sold(last.sale.clone(), last.gate.clone(), last.lines(), &last.bill);

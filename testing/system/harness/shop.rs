@@ -82,11 +82,27 @@ impl Gateway {
         signal: Signal,
         meanwhile: impl Future<Output = ()>,
     ) -> Self {
+        self.stop_by(signal).await;
+        meanwhile.await;
+        Self::start_at(cluster, self.name, (self.keys, self.options), self.address).await
+    }
+
+    /// Kills it, puts a copy of its files back, and says that the original is stopped if it asks.
+    pub async fn restore(mut self, cluster: &Cluster, put_back: impl FnOnce()) -> Self {
+        self.stop_by(Signal::SIGKILL).await;
+        put_back();
+        let start = || Self::try_to_start(cluster, self.name, (self.keys, self.options), self.address);
+        if let Some(gateway) = start().await {
+            return gateway;
+        }
+        fs::remove_file(cluster.path(self.name).join("is-a-copy")).unwrap();
+        start().await.expect("the gateway stopped")
+    }
+
+    async fn stop_by(&mut self, signal: Signal) {
         kill(Pid::from_raw(self.process.id().unwrap().cast_signed()), signal).unwrap();
         let status = in_time("the gateway to stop", self.process.wait()).await.unwrap();
         assert_eq!(status.success(), signal != Signal::SIGKILL);
-        meanwhile.await;
-        Self::start_at(cluster, self.name, (self.keys, self.options), self.address).await
     }
 
     /// That of its one device so far.
@@ -111,9 +127,18 @@ impl Gateway {
     async fn start_at(
         cluster: &Cluster,
         name: &'static str,
-        (keys, options): (&'static str, &'static str),
+        settings: (&'static str, &'static str),
         address: SocketAddr,
     ) -> Self {
+        Self::try_to_start(cluster, name, settings, address).await.expect("the gateway stopped")
+    }
+
+    async fn try_to_start(
+        cluster: &Cluster,
+        name: &'static str,
+        (keys, options): (&'static str, &'static str),
+        address: SocketAddr,
+    ) -> Option<Self> {
         let (token, proxy) = (cluster.token_as(name, north(), "gateway").await, cluster.proxy_for(name));
         let device = format!("--data {name} --witness {name}.witness --token {token} --proxy {proxy}");
         let arguments = format!(
@@ -121,8 +146,11 @@ impl Gateway {
         );
         let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
-        in_time("the gateway to serve", lines.next_line()).await.unwrap().expect("the gateway stopped");
-        Self { name, keys, options, address, process }
+        if in_time("the gateway to serve", lines.next_line()).await.unwrap().is_none() {
+            in_time("the gateway to stop", process.wait()).await.unwrap();
+            return None;
+        }
+        Some(Self { name, keys, options, address, process })
     }
 }
 

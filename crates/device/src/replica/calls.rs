@@ -95,7 +95,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// An operator may discard whatever a revoked device sells, so it must tell no customer that a sale is final.
-    pub(super) fn check_may_confirm(&self) -> Result<(), Error> {
+    pub(crate) fn check_may_confirm(&self) -> Result<(), Error> {
         let is_revoked = self.bar() == Some(Bar::Revoked) && !fail_point!("revoked-device-confirms");
         if is_revoked { Err(Error::Barred(Bar::Revoked)) } else { Ok(()) }
     }

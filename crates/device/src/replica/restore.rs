@@ -76,6 +76,11 @@ impl<S: Storage> Replica<S> {
         Ok(self.io.storage().get(&Table::Gap.key())?.is_some())
     }
 
+    /// The life that it began when it last found its database to be a restored copy.
+    pub(crate) fn copied_in(&self) -> Result<Option<LifeId>, Error> {
+        Ok(storage::load(self.io.storage(), &copied_key())?)
+    }
+
     /// Whether its server has said that the cluster is recovering from a restore, or from lost history. It then counts as offline.
     pub fn is_recovering(&self) -> bool {
         self.uplink.is_recovering()
@@ -96,6 +101,9 @@ impl<S: Storage> Replica<S> {
         if stored_epoch.is_some_and(may_be_a_copy) {
             batch.put(Table::Gap.key(), &true);
             batch.delete(Table::Healed.key());
+        }
+        if self.restores.is_restored_copy {
+            batch.put(copied_key(), &self.outbox.epoch().id);
         }
         self.begin_blanks(stored_epoch, &mut batch)?;
         let rights = &self.wallet.holder().rights;
@@ -157,4 +165,8 @@ impl<S: Storage> Replica<S> {
         }
         Ok(())
     }
+}
+
+fn copied_key() -> Vec<u8> {
+    Table::Gap.key_at(0, "copied")
 }

@@ -27,6 +27,22 @@ impl Device {
         self.shared().look(|replica| replica.has_started_over())
     }
 
+    /// Names the last time that the device found its files to be a restored copy. Unlike [`crate::Status::restored`], it
+    /// outlasts that run.
+    pub fn copied_in(&self) -> Result<Option<seamline_core::LifeId>, Error> {
+        self.shared().look(|replica| replica.copied_in())
+    }
+
+    /// Fails with [`Error::Barred`] if the device knows that it is revoked. An operator may discard whatever it then saves.
+    pub fn check_not_revoked(&self) -> Result<(), Error> {
+        self.shared().look(|replica| replica.check_may_confirm())
+    }
+
+    /// What [`Self::status`] would give as `barred`, without reading the outbox.
+    pub fn bar(&self) -> Result<Option<seamline_core::protocol::Bar>, Error> {
+        self.shared().look(|replica| Ok(replica.bar()))
+    }
+
     /// The keys of the [`Self::pendings`], saved or not.
     pub fn pending_keys(&self) -> Result<Vec<String>, Error> {
         self.shared().look(|replica| replica.pending_keys())

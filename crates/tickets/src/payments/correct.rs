@@ -124,7 +124,7 @@ impl Till {
         if sale.site != author.home || !self.has_sold_since_restore(&sale)? {
             return Err(PaymentError::NotOwnPayment(sale).into());
         }
-        let commit = self.device.transact(|transaction| {
+        let commit = self.amend(|transaction| {
             let (sale, before) = Told::of_sale(transaction, &sale)?;
             let mut kept = Vec::from_iter(before.breakdown.tenders.iter().map(Tendered::again));
             kept.iter_mut().rev().take(1).for_each(|last| last.amount = None);
