@@ -19,7 +19,7 @@ def sale_of(id: object) -> dict[str, object]:
     return {"sale": f"north/fri/web/{id}", "lines": [ENTRY], "tender": "card"}
 
 
-@mark.bug("money-1")
+@mark.fixed("money-1")
 def test_a_revoked_gateway_that_still_runs_pays_no_refund_that_its_replacement_has_paid() -> None:
     cluster = Cluster()
     old = cluster.gateway()
@@ -42,7 +42,7 @@ def test_a_revoked_gateway_that_still_runs_pays_no_refund_that_its_replacement_h
     )
 
 
-@mark.bug("money-2")
+@mark.fixed("money-2")
 def test_a_gateway_and_a_copy_of_its_folder_give_one_key_one_answer() -> None:
     cluster = Cluster(is_proxied=True)
     original = cluster.gateway()

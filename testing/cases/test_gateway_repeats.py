@@ -8,7 +8,7 @@ GATEWAY = (CLONE / "docs/roles.toml").read_text().split("[role.gateway]")[1]
 SHOP = "\n[role.shop]" + GATEWAY.replace('"@home:gateway/"', '"@home:gateway/", "@home:basket/"')
 
 
-@mark.bug("money-11")
+@mark.fixed("money-11")
 def test_a_confirmation_with_edits_keeps_its_answer_once_the_gateway_runs_without_write() -> None:
     gateway = Cluster(roles=SHOP).gateway("shop")
     gateway.stop()

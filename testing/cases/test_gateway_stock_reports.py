@@ -5,7 +5,7 @@ from cases.rig import CONTROL, Cluster, eventually, expect, sync
 from pytest import mark
 
 
-@mark.bug("units-1")
+@mark.fixed("units-1")
 def test_a_gateway_reports_on_stock_that_another_sites_till_holds() -> None:
     cluster = Cluster(south=[1, 2, 3])
     office, gateway = cluster.office("tour", cap=100, arena=["1A", "1B", "1C"]), cluster.gateway()

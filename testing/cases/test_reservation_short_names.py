@@ -5,7 +5,7 @@ from cases.test_gateway_keys import Shop
 from pytest import mark
 
 
-@mark.bug("money-8")
+@mark.fixed("money-8")
 def test_a_gateway_does_not_deny_a_sale_that_another_has_confirmed_while_cut_off() -> None:
     cluster = Cluster(is_proxied=True)
     first = Shop(cluster, 1, *cluster.network.proxy("first"))

@@ -176,7 +176,7 @@ async fn start(
     if let Some((once, folder)) = keys {
         folder.check_unmarked().await?;
         wanted.extend([once.shape().clone(), once.owners.shape()]);
-        commands.till = commands.till.sharing_callers(once.owners.notices());
+        commands = commands.sharing_callers(once.owners.notices());
     }
     for shape in device.shapes()?.iter().filter(|shape| !wanted.contains(shape) && !catalog.contains(shape)) {
         device.unwatch(shape.scope, &shape.prefix)?;

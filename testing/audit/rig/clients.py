@@ -190,7 +190,18 @@ class Gateway(Client):
             self.wait_until_open()
 
     def old_disk(self):
-        self.while_servers_are_in_touch(super().old_disk)
+        """A copy starts only once it is told that the original is stopped."""
+        put_back, mark = super().old_disk, self.files.data / "is-a-copy"
+
+        def restore() -> None:
+            put_back()
+            wait_until(lambda: self.link or self.process.poll() is not None, f"{self.name} is open, or knows that it is a copy")
+            if mark.exists():
+                self.end()
+                mark.unlink()
+                self.start()
+
+        self.while_servers_are_in_touch(restore)
 
     def empty_disk(self):
         """Its replacement takes no new key until the lost device is revoked."""

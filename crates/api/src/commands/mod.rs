@@ -37,6 +37,12 @@ impl Commands {
         Ok(Self { till: Till::for_crowds(device.clone())?, device, reads: ReadsUnderWay::default() })
     }
 
+    /// See [`Till::sharing_callers`].
+    #[must_use]
+    pub fn sharing_callers(self, fellows: seamline_device::Shape) -> Self {
+        Self { till: self.till.sharing_callers(fellows), ..self }
+    }
+
     pub fn scope(&self, scope: Option<Scope>) -> Scope {
         scope.unwrap_or(self.device.home())
     }
