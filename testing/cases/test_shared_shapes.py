@@ -4,7 +4,7 @@ from cases.rig import BEER, CONTROL, Cluster, expect
 from pytest import mark
 
 
-@mark.bug("native-8")
+@mark.fixed("native-8")
 def test_ending_a_watch_leaves_the_declared_books_held() -> None:
     desk = Cluster().device("supervisor")
     desk.ask("declare_books", days=["fri"])

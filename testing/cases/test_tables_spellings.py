@@ -6,7 +6,7 @@ from cases.rig import CONTROL, Cluster, expect, seat
 from pytest import mark
 
 
-@mark.bug("native-9")
+@mark.fixed("native-9")
 def test_orders_finds_a_seat_however_its_label_was_created() -> None:
     label = unicodedata.normalize("NFC" if CONTROL else "NFD", "É1")
     cluster = Cluster()

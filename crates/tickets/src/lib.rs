@@ -71,7 +71,7 @@ pub use lost::lost_sales;
 pub use money::{Amounts, Money};
 pub use name::{InvalidName, Name, SaleName, TAG_BYTES};
 pub use open::OpenOrder;
-pub use order_of_calls::{CallOrder, Subject, before_acting};
+pub use order_of_calls::{CallOrder, Subject, before_acting, querying};
 pub use payments::{
     Breakdown, Corrected, Correction, Currency, PaymentError, Tax, TaxRate, Tender, Tendered,
 };

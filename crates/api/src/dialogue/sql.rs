@@ -1,4 +1,4 @@
-//! Requests for SQL, which another request can cancel. A running query holds up no later request.
+//! Requests for SQL, which another request can cancel. A running query holds up no sale.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seamline_device::{LiveSql, Sql};
 use seamline_platform::task::spawn_local;
-use seamline_tickets::{BookTables, Orders};
+use seamline_tickets::{BookTables, Orders, querying};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
@@ -82,7 +82,7 @@ impl Dialogue {
         tokio::select! {
             biased;
             () = self.cancellations.of(id) => Err(Failure::new(Code::Unavailable, "the query was cancelled")),
-            reply = seamline_platform::timer::timeout(timeout, work) => reply.map_err(|_| Failure::new(Code::Unavailable, late))?,
+            reply = seamline_platform::timer::timeout(timeout, querying(work)) => reply.map_err(|_| Failure::new(Code::Unavailable, late))?,
         }
     }
 

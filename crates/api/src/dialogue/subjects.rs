@@ -8,6 +8,11 @@ use crate::request::{Confirm, Edit, Op, Refund, Scan, Sell, Units};
 
 impl Dialogue {
     pub(super) fn subject_of(&self, op: &Op) -> Subject {
+        let subject = self.subject_apart_from_queries(op);
+        if follows_queries(op) { subject.following_queries() } else { subject }
+    }
+
+    fn subject_apart_from_queries(&self, op: &Op) -> Subject {
         match op {
             Op::Sell(Sell { edits, .. })
             | Op::Confirm(Confirm { edits, .. })
@@ -58,14 +63,13 @@ impl Dialogue {
             }
             Op::Watch(watch) => Subject::rows([&watch.prefix]),
             Op::Hold(hold) => Subject::APP_ROWS.taking(self.needs([&hold.units])),
-            Op::Status {} | Op::Shortages {} | Op::Prepare { .. } => Subject::APP_ROWS,
+            Op::Shortages {} | Op::Prepare { .. } => Subject::APP_ROWS,
 
-            Op::Sync { .. }
+            Op::Sql(_) | Op::WatchSql(_) | Op::Orders(_) => Subject::QUERY,
+            Op::Status {}
+            | Op::Sync { .. }
             | Op::Fetch(_)
-            | Op::Sql(_)
-            | Op::WatchSql(_)
             | Op::CancelSql { .. }
-            | Op::Orders(_)
             | Op::Items(_)
             | Op::SeatMap(_)
             | Op::Stock { .. }
@@ -79,4 +83,23 @@ impl Dialogue {
         let home = self.commands.device.home();
         units.into_iter().filter_map(move |units| units.clone().need(home).ok())
     }
+}
+
+/// All that changes what a query would find, but for what a customer stands waiting for: a sale or a scan.
+fn follows_queries(op: &Op) -> bool {
+    matches!(
+        op,
+        Op::Commit(_)
+            | Op::Refund(_)
+            | Op::Void(_)
+            | Op::Correct(_)
+            | Op::Transfer(_)
+            | Op::Erase(_)
+            | Op::Abandon { .. }
+            | Op::Unwatch { .. }
+            | Op::ForgetDay { .. }
+            | Op::DeclareTable(_)
+            | Op::DeclareBooks(_)
+            | Op::DropTable { .. }
+    )
 }

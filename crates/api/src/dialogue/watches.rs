@@ -93,10 +93,12 @@ impl Dialogue {
             (Some(id), None) => {
                 let id = id.to_string();
                 let ended = watches.extract_if(|asked, _| asked.id == id);
-                let shapes = Vec::from_iter(ended.flat_map(|(asked, _)| asked.shapes));
+                let mut shapes = Vec::from_iter(ended.flat_map(|(asked, _)| asked.shapes));
                 if shapes.is_empty() {
                     return Err(Failure::new(Code::NotFound, format!("there is no watch {id} in this run")));
                 }
+                let books = self.commands.till.declared_books()?;
+                shapes.retain(|shape| !books.contains(shape));
                 shapes
             }
             (None, Some(prefix)) => {

@@ -132,7 +132,7 @@ impl Calls {
             | Call::Received { .. }) => {
                 let dialogue = self.dialogue()?;
                 let subject = match &call {
-                    Call::Transact {} => Subject::APP_ROWS,
+                    Call::Transact {} => Subject::APP_ROWS.following_queries(),
                     Call::Spend { needs, .. } => Subject::APP_ROWS.taking(dialogue.needs(needs)),
                     Call::Received { .. } => Subject::ALL_BEFORE,
                     _ => Subject::EVERYTHING,

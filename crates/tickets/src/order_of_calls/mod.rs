@@ -133,6 +133,11 @@ pub(crate) async fn asking<T>(turn_time: Duration, question: impl Future<Output 
     }
 }
 
+/// Runs a query, and keeps the call's turn unless that is slow, as while its tables are built.
+pub async fn querying<T>(query: impl Future<Output = T>) -> T {
+    asking(ASKING_TIME, query).await
+}
+
 /// Like [`asking`], but it gives up the question, and not the turn.
 pub(crate) async fn asking_in_turn<T>(turn_time: Duration, question: impl Future<Output = T>) -> Option<T> {
     let time = POLLED.get().asking_time_left.map_or(turn_time, |left| left.min(turn_time));

@@ -15,12 +15,14 @@ pub struct Subject {
     kind: Kind,
     /// The units that it may take from the device's rights.
     needs: Vec<Need>,
+    follows_queries: bool,
 }
 
 #[derive(Debug, Clone)]
 enum Kind {
     Everything,
     AllBefore,
+    Query,
     AllSales,
     /// The name has no stamp, since a call may leave that out.
     Sale(SaleName, Act),
@@ -42,6 +44,8 @@ impl Subject {
     pub const EVERYTHING: Self = Self::of(Kind::Everything);
     /// It must find all earlier calls done, and may find later ones done too, as a sync or a read from a server may.
     pub const ALL_BEFORE: Self = Self::of(Kind::AllBefore);
+    /// It asks SQL. That must find all earlier calls done, and none that [follows queries](Self::following_queries).
+    pub const QUERY: Self = Self::of(Kind::Query);
     /// It reads many sales, as takings or a search do.
     pub const ALL_SALES: Self = Self::of(Kind::AllSales);
     /// It has to do only with the app's own rows. All such calls keep their order.
@@ -76,16 +80,22 @@ impl Subject {
         Self { needs: needs.into_iter().collect(), ..self }
     }
 
+    /// It changes what a query would find, and can wait for one. A sale or a scan never does.
+    pub fn following_queries(self) -> Self {
+        Self { follows_queries: true, ..self }
+    }
+
     const fn of(kind: Kind) -> Self {
-        Self { kind, needs: Vec::new() }
+        Self { kind, needs: Vec::new(), follows_queries: false }
     }
 
     /// Whether it must follow an earlier call, whatever the device holds.
     pub(super) fn follows(&self, earlier: &Self, has_earlier_started: bool) -> bool {
-        use Kind::{AllBefore, AllSales, AppRows, Everything, Sale};
+        use Kind::{AllBefore, AllSales, AppRows, Everything, Query, Sale};
         match (&self.kind, &earlier.kind) {
             (_, AllBefore) => false,
-            (Everything | AllBefore, _) | (_, Everything) | (AppRows, AppRows) => true,
+            (_, Query) => self.follows_queries,
+            (Everything | AllBefore | Query, _) | (_, Everything) | (AppRows, AppRows) => true,
             (AppRows, _) | (_, AppRows) => false,
             (AllSales, _) | (_, AllSales) => true,
             (Sale(_, Act::Void), Sale(_, Act::Sell)) => true,

@@ -100,6 +100,17 @@ impl Till {
         device.all_saved().await?;
         Ok(watched)
     }
+
+    /// The shapes that the books' tables are declared over, in this run or an earlier one.
+    pub fn declared_books(&self) -> Result<Vec<Shape>, Error> {
+        let mut shapes = Vec::new();
+        for book in TabledBook::ALL {
+            let own = Recipe::of(book).source(Vec::new());
+            let declared = self.device.source_of(own.name())?.filter(|it| it.recipe == own.recipe);
+            shapes.extend(declared.iter().flat_map(|source| source.shapes.clone()));
+        }
+        Ok(shapes)
+    }
 }
 
 /// Lets the tables that an earlier run has declared go on.

@@ -1,5 +1,6 @@
 //! The columns of the books' tables, and what goes in each.
 
+use seamline_core::spelling::composed;
 use seamline_core::{Scope, Shape, Units};
 use seamline_device::tables::{self, Derive, Schema, Source, Unit};
 use seamline_device::{Entry, Type, Value};
@@ -171,7 +172,10 @@ fn order_with_lines(order: &Order) -> Rows {
         let (charge, valid_charge) = (pricing.charge(line, line), pricing.charge(line, &valid));
         total = total + if line.id.is_of_basket() { charge.total } else { Money(0) };
         worth = worth + valid_charge.total;
-        let (id, item, seats) = (line.id.as_str(), purchase.item().map(|(_, item)| item), purchase.seats());
+        // Two Unicode forms of a name count as one, and SQL compares bytes.
+        let item = purchase.item().map(|(_, item)| composed(item));
+        let seats = Vec::from_iter(purchase.seats().iter().map(|seat| composed(seat).into_owned()));
+        let (id, item) = (line.id.as_str(), item.as_deref());
         let row = vec![
             id.into(),
             order.clock_ms.into(),
