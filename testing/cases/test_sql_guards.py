@@ -12,7 +12,7 @@ def peak_mib(device: Device) -> int:
     return int(status.split("VmHWM:")[1].split()[0]) >> 10
 
 
-@mark.bug("native-6")
+@mark.fixed("native-6")
 def test_no_select_crashes_the_till() -> None:
     """Each step is within SQLite's limit on depth, and the whole is within 64 KiB."""
     till, terms = Cluster().device("till"), "+1" * (1 if CONTROL else 900)
@@ -24,7 +24,7 @@ def test_no_select_crashes_the_till() -> None:
     expect(result(till.offer(1, BEER)) == "confirmed", "the till does not sell")
 
 
-@mark.bug("native-10")
+@mark.fixed("native-10")
 def test_a_query_that_was_stopped_does_not_keep_the_device_from_closing() -> None:
     till, length = Cluster().device("till"), 80 if CONTROL else 8_000_000
     search = "SELECT instr(printf('%.*c', ?1, 'a'), printf('%.*c', ?1 / 2, 'a') || 'b')"
@@ -37,7 +37,7 @@ def test_a_query_that_was_stopped_does_not_keep_the_device_from_closing() -> Non
         expect(False, "50 s after the query was stopped and the input closed, the device still runs it and has its folder locked")
 
 
-@mark.bug("native-10")
+@mark.fixed("native-10")
 def test_a_query_is_refused_before_it_takes_far_more_than_its_memory() -> None:
     till = Cluster().device("till")
     columns = [f"printf('%.*c', ?1, '{number % 10}') AS c{number}" for number in range(70)]
@@ -45,7 +45,7 @@ def test_a_query_is_refused_before_it_takes_far_more_than_its_memory() -> None:
     expect(peak_mib(till) < 700, f"a query that may have 256 MiB and an answer of 64 took the till to {peak_mib(till)} MiB")
 
 
-@mark.bug("native-11")
+@mark.fixed("native-11")
 def test_a_query_has_its_own_memory_whatever_others_run() -> None:
     """Each groups about 130 MiB."""
     van = Cluster().device("member")
@@ -57,7 +57,7 @@ def test_a_query_has_its_own_memory_whatever_others_run() -> None:
     expect(not refusals, f"a query that fits is refused {len(refusals)} times in {len(answers)}: {refusals[:1]}")
 
 
-@mark.bug("native-12")
+@mark.fixed("native-12")
 def test_a_page_of_orders_is_read_before_a_later_refund() -> None:
     desk = Cluster().device("supervisor")
     desk.ask("declare_books", days=["fri"])
@@ -75,7 +75,7 @@ def test_a_page_of_orders_is_read_before_a_later_refund() -> None:
         expect(worths == [BEER["price"]], f"the page has a refund that was asked for after it: the sale is worth {worths}")
 
 
-@mark.bug("native-12")
+@mark.fixed("native-12")
 def test_status_knows_of_the_refund_before_it() -> None:
     cluster = Cluster(is_proxied=True)
     desk = cluster.device("supervisor")

@@ -21,7 +21,7 @@ def rot(device: Device, text: bytes) -> int:
     return copies
 
 
-@mark.bug("native-4")
+@mark.fixed("native-4")
 def test_a_flipped_bit_in_the_tables_log_is_no_wrong_answer() -> None:
     van = Cluster().device("member")
     van.ask("watch", prefix="bill/")
@@ -39,7 +39,7 @@ def test_a_flipped_bit_in_the_tables_log_is_no_wrong_answer() -> None:
     expect(not wrong, f"the row says 4500 pence, and SQL says {wrong} before and after a restart")
 
 
-@mark.bug("native-5")
+@mark.fixed("native-5")
 def test_tables_from_a_backup_of_a_working_device_give_no_wrong_answer() -> None:
     """The backup takes the tables' file first, and the rest ten seconds later. The control takes all at the end."""
     cluster = Cluster()

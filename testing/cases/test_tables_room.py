@@ -14,7 +14,7 @@ def bytes_of_tables(device: Device) -> int:
     return sum(file.stat().st_size for file in device.folder.glob("device.tables*"))
 
 
-@mark.bug("native-3")
+@mark.fixed("native-3")
 @mark.needs("namespaces")
 def test_tables_give_their_room_before_a_kept_sale_is_dropped() -> None:
     """The tables take 40 MiB, and the disk has 19 MiB left. The control has the same filler and no table."""
@@ -52,7 +52,7 @@ def test_tables_give_their_room_before_a_kept_sale_is_dropped() -> None:
     expect(sale in cluster.confirmed(), f"a received sale is lost, since its till dropped it and kept {kept_mib} MiB of tables")
 
 
-@mark.bug("native-7")
+@mark.fixed("native-7")
 @mark.needs("namespaces")
 def test_an_erased_buyer_leaves_the_tables_although_the_disk_was_once_short_of_room() -> None:
     cluster, disk, name = Cluster(), small_disk(128), noise(24)

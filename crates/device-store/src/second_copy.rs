@@ -105,8 +105,10 @@ impl SecondCopy {
         part.last_group = part.last_group.max(last_group);
         let mut file = part.open()?;
         file.write_all(&bytes)?;
+        let directory = part.path.with_file_name("");
         if self.parts.iter().map(|part| part.bytes).sum::<usize>() > SPARED_BYTES
-            && fs::room_bytes(&file)? < SPARED_BYTES as u64
+            && super::table_files::room_without(&directory, || fs::room_bytes(&file).ok())
+                < Some(SPARED_BYTES as u64)
         {
             return Err(io::ErrorKind::StorageFull.into());
         }

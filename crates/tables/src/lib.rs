@@ -10,9 +10,11 @@
 //! | `writer` | filing rows |
 //! | `reader` | running an app's SQL, and all that it may not do |
 //! | `pages` | a checksum in each page |
+//! | `heap` | the bound on a query's memory |
 //! | `value` | what goes into a query, and what comes out |
 
 mod declared;
+mod heap;
 mod pages;
 mod reader;
 mod source;
@@ -22,6 +24,7 @@ mod value;
 mod writer;
 
 pub use declared::{Column, Table};
+pub use heap::meter_heap;
 pub use reader::{QUERY_TIME_MAX, Reader};
 use rusqlite::ErrorCode;
 pub use source::{Derive, Recipe, Schema, Source, Step, Type, Unit};

@@ -1,7 +1,7 @@
 //! Running an app's SQL.
 //!
 //! SQLite does the guarding. The connection is read-only, its authorizer allows nothing but selecting, and its progress
-//! handler ends a query that is not wanted any more, or takes too much memory.
+//! handler ends a query that is not wanted any more. Its allocator fails one that takes too much memory.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,7 +14,7 @@ use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Statement, params_from_iter};
 
-use crate::{Error, Rows, Sql, Value, pages};
+use crate::{Error, Rows, Sql, Value, heap, pages};
 
 /// A running query keeps the log from being emptied, and so keeps erased text on the disk. Its caller must end it by then.
 pub const QUERY_TIME_MAX: Duration = Duration::from_secs(30);
@@ -24,8 +24,10 @@ const VALUE_BYTES_MAX: i32 = 16 << 20;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 /// Sorting and grouping are done in memory, since a temporary file would put people's details outside the device's folder.
 const WORKING_BYTES_MAX: i64 = 256 << 20;
-/// The progress handler runs every so many of SQLite's instructions. Each can make a value of the greatest size.
+/// The progress handler runs every so many of SQLite's instructions.
 const STRIDE: i32 = 100;
+const STACK_BYTES_MIN: usize = 2 << 20;
+const STACK_BYTES_PER_BYTE: usize = 1 << 10;
 
 const ONLY_SELECT: &str = "SQL here only reads: give one SELECT, and write with a transaction";
 
@@ -37,8 +39,7 @@ impl Reader {
     /// Opens a file that a [`crate::Writer`] has open.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let mut connection = Connection::open_with_flags(path, flags)?;
-        pages::guard(&mut connection)?;
+        let mut connection = pages::open(path, flags)?;
         connection.execute_batch("PRAGMA query_only = ON; PRAGMA temp_store = MEMORY")?;
         // A misspelt name in double quotes would otherwise be taken for text.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
@@ -62,22 +63,22 @@ impl Reader {
             )));
         }
         let is_too_large = Arc::new(AtomicBool::new(false));
-        let (noted, ceiling) = (is_too_large.clone(), pages::heap_bytes() + WORKING_BYTES_MAX);
+        let (noted, ceiling) = (is_too_large.clone(), heap::unmetered_bytes() + WORKING_BYTES_MAX);
         let handler = move || {
-            let is_over = pages::heap_bytes() > ceiling;
+            let is_over = heap::unmetered_bytes() > ceiling;
             noted.store(is_over, Ordering::Relaxed);
-            is_over || must_stop()
+            // A browser runs the device's other work from in there.
+            is_over || heap::within(None, &mut must_stop)
         };
         self.0.progress_handler(STRIDE, Some(handler))?;
-        let rows = self.run(query);
+        let rows = heap::within(Some(WORKING_BYTES_MAX), || self.run(query));
         self.0.progress_handler(0, None::<fn() -> bool>)?;
-        if is_too_large.load(Ordering::Relaxed) {
-            let megabytes = WORKING_BYTES_MAX >> 20;
-            return Err(Error::Refused(format!(
-                "the query needs over {megabytes} MiB: sort or group fewer rows"
-            )));
-        }
-        rows
+        if is_too_large.load(Ordering::Relaxed) { Err(too_large()) } else { rows }
+    }
+
+    /// How much stack [`Self::ask`] may need. SQLite limits the depth of each expression, but then joins some into deeper ones.
+    pub fn stack_bytes_for(query: &Sql) -> usize {
+        STACK_BYTES_MIN + query.sql.len().min(SQL_BYTES_MAX) * STACK_BYTES_PER_BYTE
     }
 
     fn run(&self, query: &Sql) -> Result<Rows, Error> {
@@ -116,6 +117,7 @@ fn refusal(error: rusqlite::Error) -> Error {
     use ErrorCode as C;
     let reason = match (error.sqlite_error_code(), &error) {
         (Some(C::OperationInterrupted), _) => return Error::Stopped,
+        (Some(C::OutOfMemory), _) => return too_large(),
         (
             Some(C::DatabaseCorrupt | C::NotADatabase | C::SystemIoFailure | C::CannotOpen | C::DiskFull),
             _,
@@ -131,6 +133,11 @@ fn refusal(error: rusqlite::Error) -> Error {
         Some(name) => Error::NoTable(name.trim_start_matches("main.").into()),
         None => Error::Refused(reason),
     }
+}
+
+fn too_large() -> Error {
+    let megabytes = WORKING_BYTES_MAX >> 20;
+    Error::Refused(format!("the query needs over {megabytes} MiB: sort or group fewer rows"))
 }
 
 fn all_rows(statement: &mut Statement<'_>, params: &[Value]) -> Result<Vec<Vec<Value>>, Error> {

@@ -197,6 +197,27 @@ fn nothing_that_was_deleted_stays_in_the_files() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_log_is_no_wrong_answer_and_does_not_reach_the_file() {
+    let mut bench = Bench::new(200);
+    let sql = "SELECT *, (SELECT group_concat(name) FROM people WHERE name > '') FROM people";
+    let log_path = bench.path.with_file_name("tables-wal");
+    let (sound, right) = (fs::read(&log_path).unwrap(), ask(&bench.path, sql).unwrap());
+    assert!(!bench.path.with_file_name("tables-shm").exists(), "nothing checks the log's index");
+    let mut noticed = None;
+    for offset in (0..sound.len()).step_by(509) {
+        let mut damaged = sound.clone();
+        damaged[offset] ^= 1 << (offset % 8);
+        fs::write(&log_path, &damaged).unwrap();
+        match ask(&bench.path, sql) {
+            Err(Error::Broken(_)) => noticed = Some(damaged),
+            outcome => assert!(outcome.as_ref() == Ok(&right), "byte {offset}: {:?}", outcome.err()),
+        }
+    }
+    fs::write(&log_path, noticed.unwrap()).unwrap();
+    assert!(matches!(bench.writer.empty_log(Duration::ZERO), Err(Error::Broken(_))));
+}
+
+#[test]
 fn a_flipped_bit_is_never_a_wrong_answer() {
     let Bench { writer, path, _directory, .. } = Bench::new(200);
     drop(writer);

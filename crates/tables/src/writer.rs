@@ -1,13 +1,13 @@
 //! Filing rows in tables.
 //!
-//! A commit is not synced. A power cut may take back the last few, and leaves the tables as an earlier one did.
+//! A commit is not synced, and a log is never recovered. So only a file that was closed may be opened again.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OptionalExtension, params_from_iter};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, params_from_iter};
 use seamline_core::Entry;
 
 use crate::{Derive, Error, Source, Step, Type, Value, pages};
@@ -15,7 +15,6 @@ use crate::{Derive, Error, Source, Step, Type, Value, pages};
 /// Freed space is overwritten, and nothing goes to a temporary file, so what is erased can be in no place but the log.
 /// An app's names have no space in them, so this table is not among them.
 const SETTINGS: &str = r#"
-    PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
     PRAGMA wal_autocheckpoint = 0;
     PRAGMA secure_delete = ON;
@@ -43,9 +42,7 @@ pub struct Scratch {
 impl Writer {
     /// Opens a file of tables, or makes one of an empty file.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let mut connection = Connection::open(path)?;
-        pages::guard(&mut connection)?;
-        let writer = Self::new(connection)?;
+        let writer = Self::new(pages::open(path, OpenFlags::default())?)?;
         writer.connection.execute_batch(SETTINGS)?;
         // An earlier run may have left the log so.
         Ok(Self { has_deleted: true, ..writer })

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rand::Rng;
 use seamline_core::Shape;
 use seamline_core::limits::KEY_BYTES_MAX;
 use seamline_tables::{Derive, Recipe, Source, Step};
@@ -29,6 +30,8 @@ pub(super) struct Tables {
     trail: Trail,
     /// Whether the followers have been told what the file had. Until then their queries keep all that changes.
     has_resumed: bool,
+    /// The tag that the last run gave the file as it closed, until that file is opened.
+    closing_tag: Option<u64>,
     /// What the file has, once it is known.
     filed: Option<Label>,
     /// Counts the steps, and whatever else may change an answer.
@@ -47,6 +50,9 @@ struct Followed {
 pub(crate) struct Label {
     mark: Option<Mark>,
     pub built: Vec<Arc<Source>>,
+    /// Only the last commit before a close has one, and every other page is in the file by then. No other file is opened again:
+    /// a backup tool may have copied its parts, or its log, at different moments.
+    closing_tag: Option<u64>,
 }
 
 /// A step, and what it is of.
@@ -71,7 +77,13 @@ impl<S: Storage> Replica<S> {
             self.view.take_stale(followed.follower.query());
             self.tables.sources.push(followed);
         }
-        // A backup tool copies the tables' file and its log at different moments.
+        self.tables.closing_tag = storage::load(self.io.storage(), &closing_key())?;
+        if self.tables.closing_tag.is_some() {
+            let mut batch = WriteBatch::default();
+            batch.delete(closing_key());
+            self.tables.closing_tag.take_if(|_| self.io.write(&batch).is_err());
+        }
+        // A backup may have begun while the device was closed, and have reached the tables once it was open.
         let stamp = (!self.restores.is_restored_copy()).then(|| self.stamp());
         self.tables.trail = Trail::load(self.io.storage(), stamp)?;
         Ok(())
@@ -138,7 +150,8 @@ impl<S: Storage> Replica<S> {
 
     /// Goes on from a file that has just been opened. Returns whether any of it is of use.
     pub(crate) fn resume_tables(&mut self, label: Label) -> bool {
-        let stale = self.tables.trail.take_inherited(label.mark);
+        let was_closed = self.tables.closing_tag.take().is_some_and(|tag| label.closing_tag == Some(tag));
+        let stale = self.tables.trail.take_inherited(label.mark.filter(|_| was_closed));
         let mut is_of_use = false;
         self.tables.has_resumed = true;
         for Followed { source, follower, .. } in &mut self.tables.sources {
@@ -152,6 +165,14 @@ impl<S: Storage> Replica<S> {
         }
         self.tables.filed = is_of_use.then_some(label);
         is_of_use
+    }
+
+    /// The label for the file's last commit, by which the next run knows it.
+    pub(crate) fn close_tables(&mut self) -> Result<Option<Label>, Error> {
+        let (mut batch, tag) = (WriteBatch::default(), self.random.random::<u64>());
+        batch.put(closing_key(), &tag);
+        self.io.save(&batch)?;
+        Ok(self.tables.filed.clone().map(|label| Label { closing_tag: Some(tag), ..label }))
     }
 
     /// Whether the file lacks anything that a query could tell.
@@ -236,7 +257,11 @@ impl<S: Storage> Replica<S> {
     }
 
     fn label(&self) -> Result<Label, Error> {
-        Ok(Label { mark: Trail::shown_mark(&self.io)?, built: self.built().cloned().collect() })
+        Ok(Label {
+            mark: Trail::shown_mark(&self.io)?,
+            built: self.built().cloned().collect(),
+            closing_tag: None,
+        })
     }
 
     fn set_sources(&mut self, sources: Vec<Arc<Source>>) -> Result<(), Error> {
@@ -305,4 +330,8 @@ fn derive(source: &Source, provided: Option<Provided>) -> Option<&dyn Derive> {
 
 fn sources_key() -> Vec<u8> {
     Table::Trail.key_at(0, "sources")
+}
+
+fn closing_key() -> Vec<u8> {
+    Table::Trail.key_at(0, "closing")
 }

@@ -1,6 +1,6 @@
 //! The keys that each sync changes under the declared tables, so that those need not be built again after a restart.
 //!
-//! The tables' file is never synced with the device's own, so after a kill it is behind. It says at which [`Mark`] of the
+//! The tables' file is closed before the device's own, so it can be behind those. It says at which [`Mark`] of the
 //! trail it is, and the records after that say what it lacks. A record is written just before its sync begins, and so
 //! costs no sync of its own. The tables read only what is shown, so they are never ahead of the device's own files.
 //!

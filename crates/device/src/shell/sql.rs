@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use seamline_core::Shape;
 use seamline_platform::task::give_way;
+use seamline_platform::thread;
 use seamline_platform::time::Instant;
-use seamline_tables::{Error as TablesError, QUERY_TIME_MAX, Rows, Source, Sql};
+use seamline_tables::{Error as TablesError, QUERY_TIME_MAX, Reader, Rows, Source, Sql};
+use tokio::sync::OwnedSemaphorePermit;
 
+use super::table_file::Readers;
 use super::tables::Tables;
 use super::{Device, LiveQuery};
 use crate::{Error, Signal};
@@ -17,6 +21,8 @@ use crate::{Error, Signal};
 const TRIES: usize = 4;
 /// A live query that takes longer than this rests as long again before its next run, so that it cannot keep a core busy.
 const QUICK_TIME: Duration = Duration::from_millis(20);
+/// A query that has been told to stop has between one and two of these to do so.
+const STOPPING_TIME: Duration = Duration::from_millis(500);
 
 /// A query's answer, and then each later one that differs.
 #[derive(Debug)]
@@ -71,24 +77,25 @@ impl Device {
         }
     }
 
-    /// Catching up and asking share one job, since a hop between threads costs as much as either.
     async fn run_sql(&self, query: &Sql) -> Result<Run, Error> {
         // In a forked child, the tables' locks may never be released.
         self.shared().lock().open_replica()?;
-        let turn = self.tables().turns.clone().acquire_owned().await;
+        let turn = self.tables().turns.clone().acquire_owned().await.map_err(|_| Error::Busy)?;
         self.tables().check_open()?;
         self.tables().begin_upkeep();
         let cancellation = Cancellation::default();
         let (tables, query, is_cancelled) = (self.tables().clone(), query.clone(), cancellation.0.clone());
-        let job = move |_: &_| {
-            let _turn = turn;
-            run(&tables, &query, &is_cancelled)
-        };
+        let job = move |_: &_| run(&tables, &query, &is_cancelled, &Arc::new(turn));
         self.tables().off_thread(job).await?
     }
 }
 
-fn run(tables: &Arc<Tables>, query: &Sql, is_cancelled: &Arc<AtomicBool>) -> Result<Run, Error> {
+fn run(
+    tables: &Arc<Tables>,
+    query: &Sql,
+    is_cancelled: &Arc<AtomicBool>,
+    turn: &Arc<OwnedSemaphorePermit>,
+) -> Result<Run, Error> {
     let mut failure = Error::Busy;
     for _ in 0..TRIES {
         let (readers, changes) = tables.current()?;
@@ -101,7 +108,7 @@ fn run(tables: &Arc<Tables>, query: &Sql, is_cancelled: &Arc<AtomicBool>) -> Res
                 || began_at.elapsed() > QUERY_TIME_MAX
         };
         let run = |rows| Ok(Run { rows, changes, time: began_at.elapsed() });
-        let error = match readers.ask(query, must_stop) {
+        let error = match ask_apart(tables, &readers, query, must_stop, turn.clone()) {
             Ok(rows) => return run(Ok(rows)),
             Err(error) => error,
         };
@@ -119,6 +126,42 @@ fn run(tables: &Arc<Tables>, query: &Sql, is_cancelled: &Arc<AtomicBool>) -> Res
         };
     }
     Err(failure)
+}
+
+/// Asks on a thread of its own, which has the stack that the query may need, and can be left behind: SQLite stops no query in the
+/// middle of a function. That thread keeps its turn, so there are never many.
+fn ask_apart(
+    tables: &Tables,
+    readers: &Arc<Readers>,
+    query: &Sql,
+    must_stop: impl Fn() -> bool + Clone + Send + 'static,
+    turn: Arc<OwnedSemaphorePermit>,
+) -> Result<Rows, TablesError> {
+    let (sender, answer) = mpsc::channel();
+    let (own_readers, own_query, own_must_stop) = (readers.clone(), query.clone(), must_stop.clone());
+    let ask = move || {
+        let rows = own_readers.ask(&own_query, own_must_stop);
+        drop((own_readers, turn));
+        sender.send(rows).ok();
+    };
+    let builder = thread::Builder::new().name("query".into()).stack_size(Reader::stack_bytes_for(query));
+    builder.spawn(ask).map_err(|_| TablesError::Stopped)?;
+    // A browser has run it by now, and cannot wait.
+    if let Ok(rows) = answer.try_recv() {
+        return rows;
+    }
+    let mut was_told = false;
+    loop {
+        match answer.recv_timeout(STOPPING_TIME) {
+            Ok(rows) => return rows,
+            Err(RecvTimeoutError::Timeout) if !was_told => was_told = must_stop(),
+            Err(_) => {
+                // It would keep the log from being emptied, and so keep erased text.
+                tables.discard(readers);
+                return Err(TablesError::Stopped);
+            }
+        }
+    }
 }
 
 impl LiveSql {

@@ -43,11 +43,9 @@ pub(super) struct Readers {
     is_closed: AtomicBool,
 }
 
-/// Why the file could not be brought up to date.
+/// Why the file could not be brought up to date, and must be deleted.
 pub(super) enum Failure {
-    /// The file is as its last commit left it.
     Device(Error),
-    /// The file must be deleted.
     File(tables::Error),
 }
 
@@ -55,7 +53,8 @@ impl TableFile {
     /// Opens the file if the replica can go on from it, and otherwise makes a new one.
     pub fn open(directory: &Path, shared: &Shared) -> Result<Self, Failure> {
         let path = table_files::path(directory);
-        let found = fs::is_there(&path).then(|| Writer::open(&path).ok()).flatten();
+        let was_closed = fs::is_there(&path) && log_bytes(directory) == 0;
+        let found = was_closed.then(|| Writer::open(&path).ok()).flatten();
         let label = found.as_ref().and_then(|writer| codec::decode(&writer.label().ok()??).ok());
         let is_of_use = shared.lock().open_replica()?.resume_tables(label.unwrap_or_default());
         let handle = File::open(directory)?;
@@ -119,8 +118,17 @@ impl TableFile {
         Ok(!self.writer.has_deleted() && self.log_held_since.is_none())
     }
 
+    /// Lets the next run go on from the file. It must be up to date, and then be dropped.
+    pub fn seal(&mut self, shared: &Shared) -> Result<(), Failure> {
+        if !self.writer.empty_log(READERS_TIME)? {
+            return Err(tables::Error::Stopped.into());
+        }
+        let label = shared.lock().open_replica()?.close_tables()?.unwrap_or_default();
+        Ok(self.writer.commit(&codec::encode(&label), &label.built)?)
+    }
+
     fn log_bytes(&self) -> u64 {
-        fs::metadata(table_files::log_path(&self.readers.directory)).map_or(0, |log| log.len())
+        log_bytes(&self.readers.directory)
     }
 }
 
@@ -155,6 +163,10 @@ impl Readers {
             fs::is_there(table_files::path(&self.directory)) && !self.is_closed.load(Ordering::Relaxed);
         if is_in_place { Ok(()) } else { Err(tables::Error::Broken("their file has been deleted".into())) }
     }
+}
+
+fn log_bytes(directory: &Path) -> u64 {
+    fs::metadata(table_files::log_path(directory)).map_or(0, |log| log.len())
 }
 
 /// What is in the log needs as much room again in the file.

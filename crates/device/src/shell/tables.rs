@@ -11,7 +11,7 @@ use seamline_core::Format;
 use seamline_device_store::table_files;
 use seamline_platform::task::spawn_slow;
 use seamline_platform::time::Instant;
-use seamline_platform::timer::sleep;
+use seamline_platform::timer::{sleep, timeout};
 use seamline_tables::{self as tables, Derive, Source, Table};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -141,14 +141,19 @@ impl Tables {
     /// It leaves none while the app may still go back to format 35, which would erase nothing from it.
     pub async fn close(self: &Arc<Self>) {
         let is_first = self.closed_at.set(Instant::now()).is_ok();
-        let _turns = self.turns.acquire_many(QUERIES_AT_ONCE).await;
+        // A query that is deep in one of SQLite's functions cannot be ended. The file is then deleted under it.
+        let _turns = timeout(CLOSING_TIME, self.turns.acquire_many(QUERIES_AT_ONCE)).await;
         let close = |tables: &Self| {
             let mut file = tables.lock_file();
             if tables.shared.lock().open_replica().is_ok_and(|replica| replica.format() < Format::V36) {
                 return tables.delete(&mut file);
             }
-            tables.mending(&mut file, |file| tables.catch_up(file)).ok();
-            *file = None;
+            match tables
+                .mending(&mut file, |file| tables.catch_up(file).and_then(|_| file.seal(&tables.shared)))
+            {
+                Ok(()) => *file = None,
+                Err(_) => tables.delete(&mut file),
+            }
         };
         if is_first && self.upkeep.is_completed() {
             self.off_thread(close).await.ok();
@@ -185,7 +190,11 @@ impl Tables {
     async fn keep_up(self: &Arc<Self>) -> Result<(), Error> {
         let mut pause = PAUSE;
         loop {
-            sleep(pause).await;
+            sleep(PAUSE).await;
+            if pause > PAUSE {
+                // Only a query builds the file again meanwhile.
+                timeout(pause - PAUSE, self.stirred.notified()).await.ok();
+            }
             self.check_open()?;
             if self.shared.now().0 < RECIPES_TIME && self.shared.lock().open_replica()?.lacks_a_recipe() {
                 continue;
@@ -229,7 +238,11 @@ impl Tables {
                     *file = Some(opened);
                     return Ok(result);
                 }
-                Err(Failure::Device(error)) => return Err(error),
+                Err(Failure::Device(error)) => {
+                    // No later try would go on from it, so it must not keep what the device drops until then.
+                    self.delete(file);
+                    return Err(error);
+                }
                 Err(Failure::File(error)) => {
                     tracing::info!(%error, "deleting the tables");
                     self.delete(file);

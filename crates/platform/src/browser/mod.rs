@@ -52,6 +52,10 @@ pub mod thread {
             self
         }
 
+        pub fn stack_size(self, _: usize) -> Self {
+            self
+        }
+
         pub fn spawn<T>(self, work: impl FnOnce() -> T) -> std::io::Result<JoinHandle<T>> {
             Ok(JoinHandle(work()))
         }
