@@ -15,7 +15,7 @@ PATHS = json.loads((CLONE / "crates/gateway/src/openapi.json").read_text())["pat
 KEYED = {path for path, methods in PATHS.items() if "IdempotencyKey" in json.dumps(methods.get("post", {}))}
 # The shipped role, which may also change stock, the catalog and the shop's own rows.
 SHOP = "\n[role.shop]" + ROLES.split("[role.gateway]")[1].split("\n[")[0] + "change_stock = true\n"
-SHOP = SHOP.replace('"@home:gateway/"', '"@home:gateway/", "@home:basket/", "@home:catalog/"')
+SHOP = SHOP.replace('"@home:gateway/"', '"@home:gateway/", "@home:basket/", "*:catalog/"')
 
 
 def keyed_requests(gateway: Gateway, turn: str) -> dict[str, Json]:
