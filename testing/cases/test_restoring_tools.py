@@ -103,4 +103,5 @@ def test_every_tool_is_noticed_and_no_restart_is(is_dated: bool, is_closed: bool
         expect(not restart(lambda: shutil.copytree(till.folder, "backup")), f"the restart before {tool} passes for a restore")
         till.sell(number, BEER)
         by_command = partial(run, "sh", "-c", TOOLS.get(tool, ""))
-        expect(restart(by_command if tool in TOOLS else partial(restore_tracking_renames, Path("backup"), till.folder)), f"{tool} goes unnoticed")
+        by_renames = partial(restore_tracking_renames, Path("backup"), till.folder)
+        expect(restart(by_command if tool in TOOLS else by_renames), f"{tool} goes unnoticed")
