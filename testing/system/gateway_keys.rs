@@ -39,7 +39,7 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
     let sessions = async || cluster.report(3).await.map(|report| report.status.sessions);
     eventually("server 3 to have no devices", async || sessions().await == Some(0)).await;
     let retrying = async {
-        let put_back = || {
+        let put_back = async {
             copy_directory(&cluster, "backup", "web");
             cluster.let_name_reach("web", &[3]);
         };
@@ -123,7 +123,7 @@ async fn assert_one_answer(
     mend: impl AsyncFnOnce(),
 ) {
     let mut retrying = pin!(async {
-        let gateway = gateway.restore(cluster, || snapshot.roll_back(cluster)).await;
+        let gateway = gateway.restore(cluster, async { snapshot.roll_back(cluster) }).await;
         (gateway, shop.post("/v1/sales", "key", &beer()).await)
     });
     let (_gateway, again) = match timeout(Duration::from_secs(10), &mut retrying).await {
@@ -459,7 +459,7 @@ async fn a_key_with_two_answers_raises_an_alarm() {
         fs::rename(cluster.path("mislaid"), cluster.path("web")).unwrap();
         cluster.order(&format!("reinstate {old_id}")).await;
     };
-    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, find).await;
+    let _gateway = gateway.restore(&cluster, find).await;
     let alarm = "two answers under 1 idempotency key, such as gateway/web/key,";
     eventually("the alarm", async || cluster.alarms().await.contains(alarm)).await;
 }

@@ -88,9 +88,9 @@ impl Gateway {
     }
 
     /// Kills it, puts a copy of its files back, and says that the original is stopped if it asks.
-    pub async fn restore(mut self, cluster: &Cluster, put_back: impl FnOnce()) -> Self {
+    pub async fn restore(mut self, cluster: &Cluster, put_back: impl Future<Output = ()>) -> Self {
         self.stop_by(Signal::SIGKILL).await;
-        put_back();
+        put_back.await;
         let start = || Self::try_to_start(cluster, self.name, (self.keys, self.options), self.address);
         if let Some(gateway) = start().await {
             return gateway;
