@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use nix::sys::signal::Signal;
+use seamline_device::{Device, Options};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -181,7 +182,10 @@ async fn the_new_keys_of_a_gateway_that_is_gone_pass_on_only_once_it_is_revoked(
 
 /// Leaves the disk of a gateway of an earlier release, which counts its starts in the same row, and heeds nobody.
 async fn run_as_an_earlier_release(cluster: &Cluster, name: &str) {
-    let device = cluster.bare_device(name, cluster.token_as(name, north(), "gateway").await).await;
+    let options = Options::new(cluster.path(name)).witness(cluster.path(&format!("{name}.witness")));
+    let options = options.token(cluster.token_as(name, north(), "gateway").await);
+    let proxy = Some(cluster.proxy_for(name).parse().unwrap());
+    let device = Device::open(Options { proxy, ..options }).await.unwrap();
     device.watch(north(), &format!("gateway/{name}/")).unwrap();
     device.transact(|tx| tx.add(north(), &format!("gateway/{name}/§start"), 1)).await.unwrap();
     device.sync().await.unwrap();
