@@ -20,7 +20,7 @@ def lose_the_region(cluster: Cluster) -> None:
     until(lambda: "tour" in cluster.leaders(*SURVIVORS))
 
 
-@mark.bug("badge-1")
+@mark.fixed("badge-1")
 def test_a_token_that_was_used_in_a_regions_last_moments_makes_no_second_device() -> None:
     cluster = three_regions(north=[1, 2, 4], east=[1, 2, 3])
     token = cluster.token("desk", "supervisor")
@@ -51,7 +51,7 @@ def test_a_token_that_was_used_in_a_regions_last_moments_makes_no_second_device(
     expect(eventually(lambda: not are_both_served() or is_named(), 20, 2), "one token has made two supervisors, and nothing tells of it")
 
 
-@mark.bug("badge-3")
+@mark.fixed("badge-3")
 def test_an_expired_till_that_has_delivered_is_not_said_to_be_absent_from_the_roll_call() -> None:
     cluster = three_regions()
     till = cluster.device("till").offline()

@@ -7,7 +7,7 @@ from cases.rig.regions import FLAG, GIVE_UP, REGION_A, SURVIVORS, keep_the_found
 from pytest import mark
 
 
-@mark.bug("platter-4")
+@mark.fixed("platter-4")
 def test_an_emptied_server_takes_nothing_from_servers_that_were_shut_out() -> None:
     cluster = nine_servers(is_proxied=True)
     keep_the_founding_file(cluster)

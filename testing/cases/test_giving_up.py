@@ -20,7 +20,7 @@ def broken_sales(reader: Device) -> list[str]:
     return [it["sale"] for it in books if "broken" in it["order"]]
 
 
-@mark.bug("far-1")
+@mark.fixed("far-1")
 def test_a_seat_that_is_created_again_during_the_roll_call_is_not_sold_twice() -> None:
     cluster, till = three_regions()
     office = cluster.device("operator", "office")
@@ -40,7 +40,7 @@ def test_a_seat_that_is_created_again_during_the_roll_call_is_not_sold_twice() -
     expect(result(second) != "confirmed", "seat A1 has two buyers, although no flag was given and nothing was released")
 
 
-@mark.bug("far-6")
+@mark.fixed("far-6")
 def test_the_roll_call_waits_for_a_till_that_was_reinstated_while_a_server_was_down() -> None:
     cluster, till = three_regions()
     desk, south = cluster.device("supervisor", "desk"), cluster.device("operator", "south", "south")
@@ -58,7 +58,7 @@ def test_the_roll_call_waits_for_a_till_that_was_reinstated_while_a_server_was_d
     expect(not broken_sales(south), "with no flag, another site is shown a refund without its sale")
 
 
-@mark.bug("far-4")
+@mark.fixed("far-4")
 def test_a_seam_is_forced_although_its_last_handover_was_lost_with_its_region() -> None:
     region = (*REGION_A, 10)
     cluster, till = three_regions(tour=[6, 7, 8], spares=[10], regions="aaabbbccca")
@@ -70,7 +70,7 @@ def test_a_seam_is_forced_although_its_last_handover_was_lost_with_its_region() 
     assert till.syncs()
 
 
-@mark.bug("far-5")
+@mark.fixed("far-5")
 def test_the_roll_call_waits_for_the_tills_of_a_site_that_had_just_left_the_region() -> None:
     cluster, till = three_regions(tour=[6, 7, 8])
     desk, south = cluster.device("supervisor", "desk"), cluster.device("operator", "south", "south")
@@ -82,9 +82,10 @@ def test_the_roll_call_waits_for_the_tills_of_a_site_that_had_just_left_the_regi
     until(lambda: "is given up" in within(50, cluster, *GIVE_UP).said, 1)
     desk.syncs(1 if CONTROL else 75)
     expect(not broken_sales(south), "with no flag, another site is shown a refund without its sale")
+    expect(eventually(lambda: "north" in cluster.leaders(*SURVIVORS), 60, 1), "north's seam has no leader")
 
 
-@mark.bug("far-12")
+@mark.fixed("far-12")
 def test_the_roll_call_takes_its_flag_after_a_new_server_has_joined_under_the_regions_name() -> None:
     cluster, till = three_regions()
     till.offline()

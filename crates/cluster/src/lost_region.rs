@@ -12,29 +12,38 @@
 //! Each step is a version of one row, and follows all that it rests on. So every cut with a group that lacks a cause also has the
 //! row as merging, and no server need be asked to stop. If servers that a stage needs are gone, an operator can end it.
 //!
+//! The survivors may know things that the region never heard, and the other way round. So the roll also goes by the region's own
+//! [last words](crate::knowledge), and whatever those leave in doubt is on it.
+//!
 //! | key in the root | value |
 //! | --- | --- |
 //! | `$lost-region/<incarnation>` | a [`Step`] in each version |
 //! | `$heard/<incarnation>/region/<number>/<device>` | a [`Reply`] in each version |
-//! | `$known/<incarnation>/<server>` | that server's [`Knowledge`] |
+//! | `$shown/<incarnation>/region/<number>/<device>` | the lost server that showed that device its last cut. Since format 37. |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::protocol::OwnGroup;
 use seamline_core::rights::Enrolment;
 use seamline_core::{
-    Bytes, DeviceId, Edit, Group, Identity, Incarnation, Op, Position, Row, Scope, ServerId, codec,
+    Bytes, DeviceId, Edit, Format, Group, Identity, Incarnation, Op, Position, Row, Scope, ServerId, codec,
+    fail_point,
 };
 use seamline_store::disk::Result;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Current, MOVED_PREFIX, Placement, Recovery, RollEntry};
+use crate::knowledge::{Knowledge, may_act_for, values};
+use crate::{
+    Charter, Current, Epoch, FOUNDING_VERSION, Hosting, MOVED_PREFIX, Notice, Placement, Recovery, RollEntry,
+    are_same,
+};
 
 /// The latest region that was given up, if any was, and how far its roll call has come.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LostRegion {
     loss: Loss,
+    /// Without those of the regions before.
+    servers: BTreeSet<ServerId>,
     heard: BTreeSet<Scope>,
     merged: BTreeSet<Scope>,
     is_accepted: bool,
@@ -48,7 +57,7 @@ struct Loss {
     region: String,
     /// With those of the regions before.
     servers: BTreeSet<ServerId>,
-    /// The scopes that its servers hosted, or voted in.
+    /// The scopes that its servers may have hosted, or voted in, in their last moments.
     homes: BTreeSet<Scope>,
 }
 
@@ -87,7 +96,9 @@ pub enum Absence {
         "It is, or has heard of, a device that enrolled in the region's last moments. No list can name those."
     )]
     Stranger,
-    #[error("It was revoked too late for the region to hear of that. `reinstate` it if it is in your hands.")]
+    #[error(
+        "It is expired or unproven, or the region may not have known that it is revoked. `reinstate` it if it is in your hands."
+    )]
     Revoked,
     #[error(
         "Its app is of an earlier release, which cannot say whether it has delivered all. Update the app."
@@ -97,12 +108,14 @@ pub enum Absence {
     Delivering,
 }
 
-/// What a server last knew of the devices. If its region is lost, the roll goes by that.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Knowledge {
-    pub enrolments: i64,
-    /// Those of the homes that it hosts.
-    pub revoked: BTreeSet<DeviceId>,
+/// Why a seam that may have lost decisions takes no change to stock yet. To make a lost change again would put units on sale
+/// whose lost sales are still on their way.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum StockBar {
+    /// The devices of this region are waited for.
+    RollCall(String),
+    /// What they have delivered is being merged, or the cut is behind. That ends by itself.
+    Merging,
 }
 
 impl LostRegion {
@@ -119,9 +132,12 @@ impl LostRegion {
     pub fn of_row(row: &Row) -> Self {
         let began = |step| if let Step::Began(loss) = step { Some(loss) } else { None };
         let loss = values(row).filter_map(began).max_by_key(|loss| loss.number).unwrap_or_default();
-        let mut lost = Self { loss, ..Self::default() };
+        let mut lost = Self { servers: loss.servers.clone(), loss, ..Self::default() };
         for step in values(row) {
             match step {
+                Step::Began(earlier) if earlier.number < lost.number() => {
+                    lost.servers.retain(|server| !earlier.servers.contains(server));
+                }
                 Step::Heard(number, home) if number == lost.number() => _ = lost.heard.insert(home),
                 Step::Merged(number, home) if number == lost.number() => _ = lost.merged.insert(home),
                 Step::Accepted(number) => lost.is_accepted |= number == lost.number(),
@@ -132,20 +148,27 @@ impl LostRegion {
         lost
     }
 
-    /// The value that begins the next roll call, for a region that is still in the cluster map.
-    pub fn next(&self, region: &str, current: &Current) -> Bytes {
+    /// The value that begins the next roll call, for a region that is still in the cluster map. The cut must
+    /// [have that placement](Current::has_merged_placement).
+    pub fn next(&self, region: &str, current: &Current) -> Result<Bytes> {
         let (topology, lost) = (current.topology, current.topology.servers_in(region));
-        let was_there = |scope: &Scope| {
-            let voters = current.cluster_map.voters(*scope);
-            lost.iter().any(|server| topology.is_host(*server, *scope) || voters.contains(server))
-        };
+        let mut homes = BTreeSet::new();
+        for &server in &lost {
+            let hosting = Hosting::load(server, current)?;
+            let may_have_had =
+                |scope| hosting.as_ref().map_or_else(|| has_ever_moved(scope, current), |it| it.has(scope));
+            homes.extend(topology.scopes.keys().copied().filter(|&scope| {
+                may_act_for(server, scope, current)
+                    || (may_have_had(scope) && !fail_point!("roll-call-forgets-a-site-that-left"))
+            }));
+        }
         let loss = Loss {
             number: self.number() + 1,
             region: region.to_owned(),
             servers: self.loss.servers.iter().chain(&lost).copied().collect(),
-            homes: topology.scopes.keys().copied().filter(was_there).collect(),
+            homes,
         };
-        codec::encode(&Step::Began(loss)).into()
+        Ok(codec::encode(&Step::Began(loss)).into())
     }
 
     /// Zero if no region was ever given up.
@@ -218,14 +241,21 @@ impl LostRegion {
 
     /// Each device of a home that may have done what others saw in the region's last moments, with its reply.
     pub fn roll(&self, home: Scope, current: &Current) -> Result<Vec<(Identity, Reply)>> {
-        let (Current { topology, state, .. }, known) = (current, self.knowledge(current)?);
+        let (Current { topology, state, .. }, hosts) = (current, self.lost_hosts(home, current)?);
+        let was_kept_out = |device| {
+            let knew = |hosting: &Option<Hosting>| {
+                hosting.as_ref().is_some_and(|it| it.has_kept_out(device, current))
+            };
+            hosts.values().any(knew)
+                && (hosts.values().all(knew) || fail_point!("one-host-speaks-for-its-region"))
+        };
         let mut roll = Vec::new();
         for (_, row) in state.rows(home, Enrolment::PREFIX, None, usize::MAX)? {
             let Some(Enrolment { identity, .. }) = Enrolment::of_row(&row) else { continue };
             let device = identity.device;
             if RollEntry::may_act(identity.role, topology)
                 && !identity.is_errand()
-                && !known.revoked.contains(&device)
+                && !was_kept_out(device)
                 && !state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written()
             {
                 let is_revoked = topology.revoked.contains(&device);
@@ -236,49 +266,48 @@ impl LostRegion {
         Ok(roll)
     }
 
-    /// All that the lost servers had said that they knew.
-    pub fn knowledge(&self, current: &Current) -> Result<Knowledge> {
-        let mut all = Knowledge::default();
-        for &server in &self.loss.servers {
-            let Knowledge { enrolments, revoked } = Knowledge::load(server, current)?;
-            all.enrolments = all.enrolments.max(enrolments);
-            all.revoked.extend(revoked);
+    /// The group that records which lost server a device is about to forget, if that is of any use.
+    pub fn note_of_last_cut(&self, identity: &Identity, cut: Position, current: &Current) -> Option<Group> {
+        let is_of_use =
+            current.format() >= Format::V37 && self.awaits(identity.home) && self.has_written(cut);
+        is_of_use.then(|| version(self.key_of_last_cut(identity.device, current), &cut.lane.server, current))
+    }
+
+    /// A device that was told of no more enrolments than this has seen none that is lost.
+    ///
+    /// Counts of two servers cannot be compared, since each may have had enrolments that the other lacked. So it is the last count of
+    /// the server that the device had, and if that is unknown, the least of all that it may have had.
+    pub fn sure_enrolments(&self, identity: &Identity, current: &Current) -> Result<i64> {
+        let row =
+            current.state.row(current.topology.root, &self.key_of_last_cut(identity.device, current))?;
+        let mut servers: Vec<ServerId> = values(&row).collect();
+        let takes_greatest = fail_point!("greatest-count-of-enrolments-holds");
+        if servers.is_empty() || takes_greatest {
+            servers.extend(self.lost_hosts(identity.home, current)?.into_keys());
         }
-        Ok(all)
+        let counts = servers.into_iter().map(|server| Ok(Knowledge::load(server, current)?.enrolments));
+        let counts = counts.collect::<Result<Vec<_>>>()?.into_iter();
+        Ok(if takes_greatest { counts.max() } else { counts.min() }.unwrap_or(0))
+    }
+
+    /// The region's servers that may have hosted a home, with what each has last written.
+    fn lost_hosts(&self, home: Scope, current: &Current) -> Result<BTreeMap<ServerId, Option<Hosting>>> {
+        let mut hosts = BTreeMap::new();
+        for &server in &self.servers {
+            let hosting = Hosting::load(server, current)?;
+            if hosting.as_ref().is_none_or(|it| it.has(home)) {
+                hosts.insert(server, hosting);
+            }
+        }
+        Ok(hosts)
+    }
+
+    fn key_of_last_cut(&self, device: DeviceId, current: &Current) -> String {
+        format!("$shown/{}/region/{}/{device}", current.topology.incarnation, self.number())
     }
 
     fn key_of_reply(&self, device: DeviceId, current: &Current) -> String {
         format!("$heard/{}/region/{}/{device}", current.topology.incarnation, self.number())
-    }
-}
-
-impl Knowledge {
-    /// What a server has last written.
-    pub fn load(server: ServerId, current: &Current) -> Result<Self> {
-        let row = current.state.row(current.topology.root, &Self::key(server, current))?;
-        Ok(values(&row).max_by_key(|it: &Self| it.enrolments).unwrap_or_default())
-    }
-
-    /// What this server knows now.
-    pub fn now(current: &Current) -> Result<Self> {
-        let Current { me, topology, state, .. } = *current;
-        let mut revoked = BTreeSet::new();
-        for home in state.scopes().filter(|&home| topology.is_host(me, home)) {
-            for &device in topology.revoked.iter() {
-                revoked.extend(state.row(home, &Enrolment::key(device))?.is_written().then_some(device));
-            }
-        }
-        Ok(Self { enrolments: current.enrolment_count()?, revoked })
-    }
-
-    pub fn write(&self, current: &Current) -> Result<Edit> {
-        let (scope, key) = (current.topology.root, Self::key(current.me, current));
-        let replaces = current.state.row(scope, &key)?.dots();
-        Ok(Edit { scope, key, op: Op::Write { replaces, value: codec::encode(self).into() } })
-    }
-
-    fn key(server: ServerId, current: &Current) -> String {
-        format!("$known/{}/{server}", current.topology.incarnation)
     }
 }
 
@@ -292,10 +321,46 @@ impl Current<'_> {
         Ok(Placement::load(self.state, self.topology.root)?
             .is_none_or(|it| !it.shut_out.is_superset(shut_out)))
     }
+
+    /// Whether the cut has the cluster map's placement, and so all that this rests on.
+    pub fn has_merged_placement(&self) -> Result<bool> {
+        let merged = Placement::load(self.state, self.topology.root)?;
+        Ok(merged.map_or(FOUNDING_VERSION, |it| it.topology.version) >= self.topology.version)
+    }
+
+    /// What keeps a seam that was forced from changing its stock, if anything does. Only the cut of its leader can tell.
+    pub fn stock_bar(&self, scope: Scope) -> Result<Option<StockBar>> {
+        let lost = LostRegion::load(self)?;
+        if lost.awaits(scope) {
+            let bar = StockBar::RollCall(lost.region().to_owned());
+            return Ok((!fail_point!("lost-stock-is-added-during-the-roll-call")).then_some(bar));
+        }
+        // A till may have sold lost units after the loss. That sale is no cause of any other, so the roll call ends before it is
+        // merged. It is parked at a host, whereas a later outage's are at a far host.
+        let is_of_the_loss = |notice: &Notice| {
+            lost.homes().contains(&notice.home) && self.topology.is_host(notice.far_host, notice.home)
+        };
+        let is_merging = lost.homes().contains(&scope)
+            && self.parking_notices()?.iter().any(|(_, notice)| is_of_the_loss(notice))
+            && !fail_point!("lost-stock-is-added-before-its-parked-sales");
+        Ok((is_merging || self.may_lack_lost_region()?).then_some(StockBar::Merging))
+    }
+
+    /// Whether a token that names these hosts may have been used, and its home's seam have lost the record of that.
+    pub fn may_have_lost_enrolment(&self, home: Scope, hosts: &[ServerId]) -> bool {
+        let Placement { shut_out, .. } = &self.cluster_map.placement;
+        let may_have_lost_decisions = |charter: &Charter| {
+            !charter.overruled.is_empty() || self.cluster_map.placement.has_shut_out_most(&charter.voters)
+        };
+        hosts.iter().any(|host| shut_out.contains(host))
+            && self.cluster_map.charters.get(&home).is_some_and(may_have_lost_decisions)
+    }
 }
 
-fn values<T: DeserializeOwned>(row: &Row) -> impl Iterator<Item = T> {
-    row.versions.iter().filter_map(|version| codec::decode(&version.value).ok())
+fn has_ever_moved(scope: Scope, current: &Current) -> bool {
+    let is_as_born =
+        |it: &Charter| it.epoch == Epoch::default() && are_same(&it.voters, current.topology.voters(scope));
+    !current.cluster_map.charters.get(&scope).is_some_and(is_as_born)
 }
 
 /// The group that adds a version to a row of the root.

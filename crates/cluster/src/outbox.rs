@@ -40,6 +40,8 @@ pub enum EnrolError {
     UnknownHome,
     #[error("the token has been revoked: ask for a new one")]
     Revoked,
+    #[error("the token may have been used at servers that are lost: ask for a new one")]
+    Outdated,
 }
 
 impl<Message> Action<Message> {

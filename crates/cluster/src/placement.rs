@@ -129,6 +129,12 @@ impl Placement {
         self.removed.keys().copied().filter(|server| !self.shut_out.contains(server))
     }
 
+    /// Whether so many of a seam's voters are shut out that the rest have no quorum.
+    pub fn has_shut_out_most(&self, voters: &[ServerId]) -> bool {
+        let lost = voters.iter().filter(|voter| self.shut_out.contains(voter)).count();
+        lost > 0 && 2 * lost >= voters.len()
+    }
+
     /// The hosts that a scope will have once it has stopped moving. For the root, its voters.
     pub fn destination(&self, scope: Scope) -> &[ServerId] {
         self.moves.get(&scope).map_or(self.topology.voters(scope), Vec::as_slice)

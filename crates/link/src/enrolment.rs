@@ -80,7 +80,9 @@ pub enum EnrolRefusal {
     Malformed,
     #[error("the token was not made by this cluster")]
     Forged,
-    #[error("the token has expired, or the cluster has been restored since it was made: ask for a new one")]
+    #[error(
+        "the token has expired, or the cluster has been restored since it was made, or has lost its hosts: ask for a new one"
+    )]
     Expired,
     #[error("another device has already used this token: ask for a new one")]
     Used,
@@ -176,6 +178,7 @@ pub struct Application<'a> {
     enrolment: Enrolment,
     key: SubjectPublicKeyInfo,
     warrant: WarrantChain,
+    hosts: Vec<ServerId>,
     server: &'a ServerIdentity,
     sender: Sender<Answer>,
 }
@@ -207,13 +210,15 @@ impl<'a> Application<'a> {
         }
         let examined =
             match timeout(HANDSHAKE_TIME_MAX, receiver.receive_unless_silent(STRANGER_SILENCE_MAX)).await {
-                Ok(Ok(request)) => examine(&request, server, now),
+                Ok(Ok(request)) => examine(&request, server, now).map(|it| (it, request.token.host_ids())),
                 // The link may be better next time.
                 Ok(Err(LinkError::TimedOut)) | Err(_) => Err(EnrolRefusal::Unavailable),
                 _ => Err(EnrolRefusal::Malformed),
             };
         match examined {
-            Ok((enrolment, key, warrant)) => Ok(Self { enrolment, key, warrant, server, sender }),
+            Ok(((enrolment, key, warrant), hosts)) => {
+                Ok(Self { enrolment, key, warrant, hosts, server, sender })
+            }
             Err(refusal) => {
                 sender.send(&Err(refusal)).await.ok();
                 Err(refusal)
@@ -224,6 +229,11 @@ impl<'a> Application<'a> {
     /// What the cluster must record before the device gets its certificate.
     pub fn enrolment(&self) -> &Enrolment {
         &self.enrolment
+    }
+
+    /// The hosts that the token's home had when it was made.
+    pub fn hosts(&self) -> &[ServerId] {
+        &self.hosts
     }
 
     /// The deputy that made the token, if one did. The server must judge whether that has ended.

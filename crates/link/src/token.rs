@@ -219,6 +219,10 @@ impl ShownToken {
         &self.contents.identity
     }
 
+    pub(crate) fn host_ids(&self) -> Vec<ServerId> {
+        self.contents.hosts.iter().map(|&(host, _)| host).collect()
+    }
+
     pub(crate) fn warrant(&self) -> WarrantChain {
         self.contents.warrant.with(self.deputys().map(|(appointment, _)| appointment))
     }

@@ -22,9 +22,9 @@ pub enum Event {
     Receiving(SessionId),
     /// A device's connection has ended.
     Disconnected(SessionId),
-    /// A new device has shown a valid token. Answered by [`Action::Enrolled`], or not at all if its home's
-    /// seam cannot be reached.
-    Enrol(SessionId, Enrolment),
+    /// A new device has shown a valid token, which names these hosts. Answered by [`Action::Enrolled`], or not at all if its
+    /// home's seam cannot be reached.
+    Enrol(SessionId, Enrolment, Vec<ServerId>),
     /// Another server has said something. Such messages may be lost, repeated and reordered.
     Peer(ServerId, PeerMessage),
     /// [Bulk](PeerMessage::is_bulk) from another server is on its way, and is taking its time. The log and the store are

@@ -17,7 +17,7 @@ mod sessions;
 pub use access::{
     Acknowledgement, DeviceAnswer, DeviceCall, DeviceRefusal, Hearing, Holders, ListedRun, Presented,
     Provenance, QuarantinedRun, Released, SaleSearch, Sighting, Unsold, has_quarantine, is_tag_taken,
-    may_enrol,
+    may_be_used, may_enrol,
 };
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, SummaryJob, SummaryJobs, read_page, read_page_in, read_page_of};

@@ -3,6 +3,8 @@
 //! No unit may be sold twice. Until the operator gives the flag, every view is judged as ever, and no saved edit may be lost. The
 //! roll call must end by itself unless a device is gone or was put back. Only what the region's seams had may be frozen.
 
+mod meddling;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -99,11 +101,21 @@ fn abandon_one(world: &mut World, lost: Region) -> Verdict {
     trade_for(world, 300..=2000)?;
     crate::disaster::restock(world)?;
     trade_for(world, 0..=600)?;
+    let is_meddling = lost.0 == 0 && world.dice.percent(50);
+    let meddle =
+        |world: &mut World| if is_meddling { meddling::meddle(world, lost.servers()) } else { Ok(()) };
+    meddle(world)?;
 
     tracing::warn!("the region's last moments");
     world.oracle.on_region_cut_off();
     world.doom(lost.servers());
     let (region, rest) = world.region_and_rest(lost.servers()[0]);
+    if is_meddling && world.dice.percent(60) {
+        world.coverage.note("region: orders behind a backlog");
+        world.links.clog(&region, &rest);
+        meddle(world)?;
+        trade_for(world, 0..=4000)?;
+    }
     let is_one_way = world.dice.percent(50);
     world.links.divide(&region, &rest, is_one_way, FOR_GOOD);
     trade_for(world, 0..=3000)?;
@@ -122,6 +134,7 @@ fn abandon_one(world: &mut World, lost: Region) -> Verdict {
     if world.dice.percent(15) {
         come_back(world, lost)?;
     }
+    meddle(world)?;
     turmoil_for(world, 2000..=20_000)?;
     if away.is_some() && world.dice.percent(50) {
         give_either_flag(world)?;
@@ -132,8 +145,15 @@ fn abandon_one(world: &mut World, lost: Region) -> Verdict {
 
     world.plan.action_gap /= 4;
     mend_all(world);
+    if is_meddling {
+        meddling::reinstate_all(world)?;
+    }
     end_the_roll_call(world)?;
     finish_changes(world)?;
+    if is_meddling {
+        heal(world)?;
+        insist(world, |world| world.accept_all(&world.plan.topology.clone()))?;
+    }
     heal(world)
 }
 
@@ -243,7 +263,9 @@ pub(crate) fn give_the_flag(world: &mut World) -> Verdict {
 }
 
 fn regions_lost(world: &World) -> u64 {
-    (world.hosts.len() - world.plan.topology.servers.len()) as u64 / 3
+    let members = &world.plan.topology.servers;
+    let is_lost = |region: &u16| Region(*region).servers().iter().all(|server| !members.contains_key(server));
+    (0..2).filter(is_lost).count() as u64
 }
 
 /// Gives the flag only once every device that is still waited for is past hope.

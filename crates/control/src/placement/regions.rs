@@ -3,8 +3,10 @@
 //! One decree changes the placement and begins the [roll call](LostRegion). The servers do all the rest, so an operator's command
 //! may die at any time. A seam that the decree leaves without a quorum is an *orphan*, which its first host [forces](super::force).
 
-use seamline_cluster::{Current, LostRegion, Placement, RollStage};
-use seamline_core::{Bytes, Format, Scope, ServerId};
+use std::collections::BTreeMap;
+
+use seamline_cluster::{Charter, ClusterMap, Current, Hosting, LostRegion, Placement, RollStage};
+use seamline_core::{Bytes, Format, Scope, ServerId, fail_point};
 use seamline_store::disk::Result as DiskResult;
 
 use super::{OrderRefusal, Overview};
@@ -12,19 +14,43 @@ use super::{OrderRefusal, Overview};
 impl Overview {
     /// Whether a seam's voters were given up with their region. No other order shuts out a voter.
     pub fn is_orphan(&self, scope: Scope) -> bool {
-        are_most_shut_out(self.voters(scope), &self.placement)
+        self.placement.has_shut_out_most(self.voters(scope))
     }
 }
 
 /// The same by a server's own cluster map, once the cluster's format lets a seam freeze its stock.
-pub(super) fn is_orphan(scope: Scope, current: &Current) -> bool {
-    current.format() >= Format::V36
-        && are_most_shut_out(current.cluster_map.voters(scope), &current.cluster_map.placement)
+///
+/// A cluster map overtakes batches. So whoever votes now, a seam is also an orphan while the cut lacks a handover that a lost voter may
+/// have made. No epoch is led before its charter is in a cut.
+pub(super) fn is_orphan(scope: Scope, current: &Current) -> DiskResult<bool> {
+    let ClusterMap { placement, charters, .. } = current.cluster_map;
+    let Some(known) = charters.get(&scope) else { return Ok(false) };
+    if current.format() < Format::V36 || placement.shut_out.is_empty() {
+        return Ok(false);
+    }
+    let is_handover_lost = |merged: Charter| {
+        merged.epoch < known.epoch
+            && merged.voters.iter().any(|voter| placement.shut_out.contains(voter))
+            && !fail_point!("lost-handover-makes-no-orphan")
+    };
+    Ok(placement.has_shut_out_most(&known.voters)
+        || merged_charter(scope, current)?.is_some_and(is_handover_lost))
 }
 
-fn are_most_shut_out(voters: &[ServerId], placement: &Placement) -> bool {
-    let lost = voters.iter().filter(|voter| placement.shut_out.contains(voter)).count();
-    lost > 0 && 2 * lost >= voters.len()
+/// A seam's charter as of the latest cut, if the scope is hosted.
+pub(super) fn merged_charter(scope: Scope, current: &Current) -> DiskResult<Option<Charter>> {
+    let birth = current.cluster_map.placement.births.get(&scope).filter(|_| current.state.hosts(scope));
+    Ok(Charter::load(current.state, scope)?.or_else(|| birth.cloned()))
+}
+
+/// Tells whether a roll call would know that a server may have hosted a scope. Until then it must not.
+pub(super) fn known_newcomers(current: &Current) -> DiskResult<impl Fn(ServerId, Scope) -> bool> {
+    let is_needed = Hosting::is_recorded(current) && !fail_point!("newcomer-hosts-before-it-says-so");
+    let mut hostings = BTreeMap::new();
+    for &server in current.cluster_map.placement.moves.values().flatten().filter(|_| is_needed) {
+        hostings.extend(Hosting::load(server, current)?.map(|hosting| (server, hosting)));
+    }
+    Ok(move |server, scope| !is_needed || hostings.get(&server).is_some_and(|it| it.has(scope)))
 }
 
 /// The root's row that the decree writes beside the placement, and its value.
@@ -41,7 +67,7 @@ pub(super) fn roll_call(
             last.region()
         )))
     } else {
-        Ok((LostRegion::key(current.topology.incarnation), Some(last.next(region, current))))
+        Ok((LostRegion::key(current.topology.incarnation), Some(last.next(region, current)?)))
     })
 }
 

@@ -142,7 +142,7 @@ pub enum StockError {
     KeptElsewhere(Vec<Scope>),
     #[error("this idempotency key was used for other changes to stock: give each request its own")]
     KeyReused,
-    /// A sale of units that it would release may be waiting. No seam has seen it, so its key is not used up. Since format 35.
+    /// A sale of units that it would release or add may be waiting. Its key is not used up. Since format 35.
     #[error("{0}")]
     NotYet(String),
 }

@@ -11,7 +11,7 @@ use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
 use seamline_core::{
     Edit, EditionId, Forbidden, Identity, Incarnation, Issuance, KeyPrint, Moment, Negotiated, Op,
-    SealedEdition, key,
+    SealedEdition, ServerId, key,
 };
 use seamline_store::disk;
 
@@ -48,6 +48,12 @@ pub fn may_enrol(enrolment: &Enrolment, current: &Current) -> disk::Result<bool>
             earlier.is_some_and(|earlier| earlier.key_hash == enrolment.key_hash)
         }
     })
+}
+
+/// Whether a token that names these hosts may have made a device already, of which no record is left. If one is, the seam judges by that.
+pub fn may_be_used(enrolment: &Enrolment, hosts: &[ServerId], current: &Current) -> disk::Result<bool> {
+    Ok(current.may_have_lost_enrolment(enrolment.identity.home, hosts)
+        && enrolment_of(&enrolment.identity, current)?.is_none())
 }
 
 /// Fixed for as long as a session lasts. If an operator changes it, the session ends.

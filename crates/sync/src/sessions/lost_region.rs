@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_cluster::{Absence, Current, Knowledge, LostRegion, Reply, RollStage, SessionId};
+use seamline_cluster::{Absence, Current, LostRegion, OwnKnowledge, Reply, RollStage, SessionId};
 use seamline_core::protocol::{Bar, ToDevice};
 use seamline_core::roll::{Delivery, Memory};
 use seamline_core::{Format, Scope, fail_point};
@@ -20,8 +20,7 @@ pub(super) struct RegionRoll {
     /// All that the members held at some time after the loss with this number, and after its absent devices were excused if they
     /// were. Any of it may be a cause of a parked group, or the reply of a device that the operator was not told of as absent.
     held: Option<((u64, bool), Frontier)>,
-    /// The topology's version and the count of enrolments, when this server last wrote its [`Knowledge`].
-    known_at: Option<(u64, i64)>,
+    knowledge: OwnKnowledge,
 }
 
 /// One session's part.
@@ -78,13 +77,24 @@ impl Sessions {
             && (region.awaits(identity.home) || has_parked((identity.home, identity.device), current.state)?))
     }
 
+    /// Call it before a waiting device starts over, and so forgets its last cut.
+    pub(super) fn note_last_cut(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[&id] else {
+            return Ok(());
+        };
+        let region = &self.lost_history.region;
+        let note =
+            hello.shown.as_ref().and_then(|shown| region.note_of_last_cut(identity, shown.position, current));
+        note.map_or(Ok(()), |note| self.submit_once(note, current))
+    }
+
     pub(super) fn on_delivered(
         &mut self,
         id: SessionId,
         delivery: Delivery,
         current: &Current,
     ) -> Result<()> {
-        let (Session { attendance, .. }, region) = (&self.sessions[&id], &self.lost_history.region);
+        let (Session { attendance, identity, .. }, region) = (&self.sessions[&id], &self.lost_history.region);
         if attendance.asked_for != region.number() || region.stage() != RollStage::Calling {
             return Ok(());
         }
@@ -98,7 +108,7 @@ impl Sessions {
             Err(Absence::Gap)
         } else if !is_whole && !fail_point!("put-back-till-answers-for-its-past") {
             Err(Absence::PutBack)
-        } else if attendance.is_held && delivery.enrolments > region.knowledge(current)?.enrolments {
+        } else if attendance.is_held && delivery.enrolments > region.sure_enrolments(identity, current)? {
             Err(Absence::Stranger)
         } else {
             Ok(delivery.last_offered.filter(|_| attendance.is_held))
@@ -124,7 +134,8 @@ impl Sessions {
         peers: &Peers,
         current: &Current,
     ) -> Result<()> {
-        self.note_knowledge(current)?;
+        let news = self.region_roll.knowledge.take_news(current)?;
+        self.uploads.clerk.own.extend((!news.is_empty()).then_some((current.topology.root, news)));
         if self.lost_history.region.stage() == RollStage::Over {
             return Ok(());
         }
@@ -159,18 +170,24 @@ impl Sessions {
     fn ask_devices(&mut self, region: &LostRegion, current: &Current) -> Result<()> {
         let is_due = |session: &Session| {
             let is_in = matches!(session.phase, Phase::Open(_)) || session.attendance.is_held;
-            (is_in || session.link.agreed < Format::V36)
+            (is_in || session.entitlement.bar.is_some() || session.link.agreed < Format::V36)
                 && session.attendance.asked_for < region.number()
                 && region.awaits(session.identity.home)
         };
         for id in Vec::from_iter(self.sessions.iter().filter(|(_, it)| is_due(it)).map(|(&id, _)| id)) {
             let session = self.sessions.get_mut(&id).expect("it was just listed");
             session.attendance.asked_for = region.number();
-            if session.link.agreed >= Format::V36 {
-                self.outbox.tell_device(id, ToDevice::RollCall);
-                self.note_reply(id, Err(Absence::Delivering), current)?;
-            } else {
-                self.note_reply(id, Err(Absence::OldLibrary), current)?;
+            match session.entitlement.bar {
+                _ if session.link.agreed < Format::V36 => {
+                    self.note_reply(id, Err(Absence::OldLibrary), current)?
+                }
+                // The roll itself says so.
+                Some(Bar::Revoked) => {}
+                Some(Bar::Expired | Bar::Unproven) => self.note_reply(id, Err(Absence::Revoked), current)?,
+                None => {
+                    self.outbox.tell_device(id, ToDevice::RollCall);
+                    self.note_reply(id, Err(Absence::Delivering), current)?;
+                }
             }
         }
         Ok(())
@@ -184,18 +201,5 @@ impl Sessions {
             *held = census.map(|census| (occasion, census.held));
         }
         held.as_ref().is_some_and(|(_, held)| self.outbox.await_frontier(held, current.state))
-    }
-
-    fn note_knowledge(&mut self, current: &Current) -> Result<()> {
-        let at = (current.topology.version, current.enrolment_count()?);
-        if self.region_roll.known_at.replace(at) == Some(at) || !current.topology.outlives_any_region() {
-            return Ok(());
-        }
-        let knowledge = Knowledge::now(current)?;
-        if knowledge != Knowledge::load(current.me, current)? {
-            let edit = knowledge.write(current)?;
-            self.uploads.clerk.own.push_back((edit.scope, vec![edit]));
-        }
-        Ok(())
     }
 }

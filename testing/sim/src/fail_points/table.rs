@@ -3,10 +3,10 @@
 use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, censuses, chains, dark_keepers,
-    devices, disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_units, latecomers,
-    leads, leases, legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders, patience, pieces,
-    plenty, pruning, rates, rebuilding, recoveries, restocks, returning_sites, schisms, shifts, slow_sites,
-    slowness, standstills, starved_leaders, thin_links, turns, voters,
+    devices, disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_orders, last_units,
+    latecomers, leads, leases, legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders,
+    patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, returning_sites, schisms,
+    shifts, slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -98,7 +98,7 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("cut-amid-a-lost-regions-groups", Abandonment, &[Causality]),
     Guard::seeds("pause-ends-before-the-merge", Abandonment, &[Causality]),
     // An operator's flag ends only the wait for devices.
-    Guard::seeds("flag-skips-the-pause", Abandonment, &[Causality]),
+    Guard::scene("flag-skips-the-pause", giving_up::no_view_goes_back_at_the_flag_if_the_absent_till_had_done_nothing, &[Causality]),
     // A run that was parked before its till started over waits for the earlier ones that are parked afterwards.
     Guard::scene("late-run-overtakes-its-elder", giving_up::a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_it, &[Causality]),
     // A till answers once all that it has is on servers.
@@ -107,6 +107,26 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("courier-unlists-its-own-parking", giving_up::a_sale_that_is_parked_during_the_pause_outlives_its_till, &[Durability]),
     // One that was put back may have lost what others have seen.
     Guard::scene("put-back-till-answers-for-its-past", giving_up::a_till_that_was_put_back_cannot_answer_for_its_past, &[Alarm]),
+    // A site is on the roll until the region's own last word says that it has left,
+    Guard::scene("roll-call-forgets-a-site-that-left", last_orders::a_site_that_was_leaving_is_waited_for_and_sells_again, &[Alarm, Causality]),
+    // and comes to a server only once that has said so.
+    Guard::scene("newcomer-hosts-before-it-says-so", last_orders::no_site_passes_through_a_region_unrecorded, &[Causality]),
+    // A till is left off only for a revocation that still stands,
+    Guard::scene("stale-revocation-excuses-a-till", last_orders::a_reinstated_till_is_waited_for, &[Alarm, Causality]),
+    // and that each of its lost hosts knew of.
+    Guard::scene("one-host-speaks-for-its-region", last_orders::a_till_is_waited_for_if_any_of_its_hosts_missed_its_revocation, &[Alarm, Causality]),
+    // A till's count of enrolments is compared with its own server's.
+    Guard::scene("greatest-count-of-enrolments-holds", last_orders::one_servers_count_of_enrolments_does_not_excuse_anothers, &[Alarm]),
+    // A lost seam's stock does not change during the roll call,
+    Guard::scene("lost-stock-is-added-during-the-roll-call", last_orders::a_lost_change_to_stock_is_not_made_again_before_its_sales_are_back, &[NoOversell]),
+    // nor until all that was parked in it is merged.
+    Guard::scene("lost-stock-is-added-before-its-parked-sales", last_orders::lost_seats_are_not_created_again_while_their_sale_is_parked, &[NoOversell]),
+    // A seam whose last handover was lost is forced by its hosts,
+    Guard::scene("lost-handover-makes-no-orphan", last_orders::a_site_that_was_leaving_is_waited_for_and_sells_again, &[Progress]),
+    // or by an operator.
+    Guard::scene("force-awaits-a-lost-handover", last_orders::a_root_whose_last_handover_was_lost_can_be_forced, &[Progress]),
+    // An emptied server takes nothing from another region until a member outside that has no news for it.
+    Guard::scene("start-listens-to-a-lost-region", last_orders::an_emptied_server_takes_no_batch_from_a_region_that_was_given_up, &[Soundness]),
 
     // == Replication ==
     // A receipt waits for a peer's acknowledgement.

@@ -39,6 +39,7 @@ pub(crate) type Copies = BTreeMap<Scope, Vec<(ServerId, Rows)>>;
 pub(crate) struct Oracle {
     pub history: History,
     pub sales: Sales,
+    pub has_lost_region: bool,
     declines: Declines,
     /// What must outlive any device: all that got a receipt, or was shown to anyone but its author.
     promised: Past,
@@ -101,6 +102,7 @@ impl Oracle {
 
     /// To its seams' stock, and to the tills that start over, that is as a restore.
     pub fn on_region_lost(&mut self) {
+        self.has_lost_region = true;
         self.was_restored = true;
         self.sales.on_restored();
     }

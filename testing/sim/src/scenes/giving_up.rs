@@ -131,6 +131,34 @@ fn a_till_that_calls_after_the_flag_starts_over_alone() -> Verdict {
     Ok(())
 }
 
+/// The other till has seen the lost sales, and has no late group of its own to hold its first cut back.
+#[cfg_attr(test, test)]
+pub(crate) fn no_view_goes_back_at_the_flag_if_the_absent_till_had_done_nothing() -> Verdict {
+    const SALES: i64 = 3000;
+    let mut world = enrolled(three_regions(3))?;
+    let shown = |world: &mut World| {
+        let run = world.handhelds[OTHER].run.as_ref().expect("the app is running");
+        run.replica.latest_view().count(scope("north"), "sold").expect("it watches that row")
+    };
+    world.with_app(OTHER, |app| app.watch(Shape::new(scope("north"), "sold")))?;
+    heal(&mut world)?;
+    world.take_offline(2, FOR_GOOD);
+    cut_off(&mut world);
+    sell(&mut world, 0..SALES as usize, 20)?;
+    catch_moment(&mut world, "the other till has seen all", |world| shown(world) == SALES)?;
+    lose_the_region(&mut world, FIRST);
+    give_the_order(&mut world, FIRST)?;
+    require_absent(&mut world, &[(2, Absence::Silent)])?;
+    give_the_flag(&mut world)?;
+    for _ in 0..1000 {
+        let count = shown(&mut world);
+        Rule::Causality
+            .require(count == SALES, || format!("a view has gone back from {SALES} sales to {count}"))?;
+        world.run_for(ms(10))?;
+    }
+    Ok(())
+}
+
 /// The backlog takes many seconds to merge, and only ten of its sales can be anybody's cause.
 #[test]
 fn other_sites_pause_for_the_last_moments_and_not_for_the_outage() -> Verdict {

@@ -375,6 +375,7 @@ impl App<'_> {
                 Request::Restock { may_be_refused, .. } | Request::Repeat { may_be_refused },
                 Error::Stock(StockError::Change { .. }),
             ) if *may_be_refused => return Ok(()),
+            (_, Error::Stock(StockError::NotYet(_))) => self.oracle.has_lost_region,
             (_, Error::Offline | Error::TimedOut | Error::Read(ReadError::Unavailable(_))) => true,
             (_, Error::Barred(_) | Error::Read(ReadError::Forbidden(_))) => self.has_own_role(),
             _ => false,

@@ -126,6 +126,13 @@ impl World {
         }
     }
 
+    /// Starts a server that was gone, on the disk that it had.
+    pub fn revive(&mut self, server: ServerId) {
+        self.host(server).is_gone = false;
+        self.host(server).start_at = self.now;
+        self.mend(Node::Server(server));
+    }
+
     /// Restarts every device that still exists. Those that are offline stay so.
     pub fn mend_devices(&mut self) {
         for device in 0..self.handhelds.len() {

@@ -53,6 +53,8 @@ struct Link {
     encoder: PeerEncoder,
     decoder: PeerDecoder,
     cut_until: Duration,
+    /// Whether batches and copies are stuck behind a backlog, which all other messages pass.
+    is_clogged: bool,
     /// In fair weather a link keeps its order, as one connection does.
     last_arrival: Duration,
     /// If a scene is holding messages back, those so far.
@@ -91,6 +93,13 @@ impl Links {
         }
     }
 
+    /// Lets no more batches or copies out of some servers, until they rejoin.
+    pub fn clog(&mut self, side: &[ServerId], rest: &[ServerId]) {
+        for (&from, &to) in side.iter().flat_map(|one| rest.iter().map(move |other| (one, other))) {
+            self.links.entry((from, to)).or_default().is_clogged = true;
+        }
+    }
+
     /// Keeps all that one server sends to another in the network, until it is taken.
     pub fn hold(&mut self, from: ServerId, to: ServerId) {
         self.links.entry((from, to)).or_default().held = Some(Vec::new());
@@ -114,7 +123,10 @@ impl Links {
     }
 
     pub fn rejoin(&mut self) {
-        self.links.values_mut().for_each(|link| link.cut_until = Duration::ZERO);
+        for link in self.links.values_mut() {
+            link.cut_until = Duration::ZERO;
+            link.is_clogged = false;
+        }
     }
 
     /// What all the encoders have sent since the last call.
@@ -137,7 +149,11 @@ impl World {
         let (now, dice) = (self.now, &mut self.dice);
         let weather = Some(self.links.weather).filter(|weather| now < weather.until).unwrap_or_default();
         let link = self.links.links.entry((from, to)).or_default();
-        if now < link.cut_until || dice.percent(weather.lost_percent) {
+        let is_stuck = link.is_clogged && {
+            let text = message.to_string();
+            ["batch ", "supply ", "snapshot "].iter().any(|kind| text.starts_with(kind))
+        };
+        if now < link.cut_until || is_stuck || dice.percent(weather.lost_percent) {
             return Ok(());
         }
         link.encoder.is_dense = true;

@@ -84,7 +84,9 @@ impl World {
         let id = self.plan.topology.hosts(home)[0];
         let now = self.hosts[&id].machine.clock.read(self.now);
         let server = self.host(id).server.as_mut().expect("the server is running");
-        server.handle(Event::Enrol(SessionId(u64::MAX), enrolment), now).expect("its disk is sound");
+        server
+            .handle(Event::Enrol(SessionId(u64::MAX), enrolment, Vec::new()), now)
+            .expect("its disk is sound");
         self.wake(Node::Server(id), self.now);
         insist(self, |world| {
             let row = world.read_row(id, home, key.clone());

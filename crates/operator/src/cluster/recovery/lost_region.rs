@@ -27,6 +27,7 @@ const STILL_WAITING: &str = "those devices are still waited for, so each device 
     nothing can be released.";
 const MAY_END: &str =
     "The wait ends by itself once they have delivered. To stop waiting, add --accept-selling-twice";
+const NEEDS_REINSTATING: &str = "The wait ends once they have delivered, but some must be reinstated first. To stop waiting, add --accept-selling-twice";
 const CANNOT_END: &str = "Some cannot account for their past, so only --accept-selling-twice ends the wait. Let the others call first";
 const MERGING: &str = "No more devices are waited for. Their edits are merged once every server runs, and most hosts of each scope \
     have a copy. If servers are gone for good and cannot be replaced, run this with --accept-selling-twice --accept-losing-edits: edits \
@@ -62,13 +63,24 @@ pub async fn give_up_region(
     say!(operator, "Its scopes serve. {FROZEN}");
     let is_final =
         |(_, absence): &(_, Absence)| matches!(absence, Absence::Gap | Absence::PutBack | Absence::Stranger);
-    let advice = if absent.iter().flatten().any(is_final) { CANNOT_END } else { MAY_END };
+    let advice = if absent.iter().flatten().any(is_final) {
+        CANNOT_END
+    } else if absent.iter().flatten().any(|(_, absence)| *absence == Absence::Revoked) {
+        NEEDS_REINSTATING
+    } else {
+        MAY_END
+    };
     ensure!(is_accepted || absent.is_none(), "{STILL_WAITING} {advice}");
     Ok(())
 }
 
 /// Gives the order, unless that was done.
 async fn order(operator: &mut Operator<'_>, region: &str) -> Result<LostRegion> {
+    // Servers may have joined under that name since.
+    let last = read(operator).await?;
+    if last.region() == region && last.stage() != RollStage::Over {
+        return Ok(last);
+    }
     let is_new = !operator.overview().placement.topology.servers_in(region).is_empty();
     if is_new {
         let order = Order::GiveUpRegion(region.to_owned());
@@ -160,10 +172,11 @@ async fn is_frozen(operator: &mut Operator<'_>, scope: Scope) -> Result<bool> {
     }
     let (root, key) =
         (overview.placement.topology.root, key_of_loss(overview.placement.topology.incarnation, scope));
-    let forced_at = overview.charters[&scope].forced_at.0;
+    let known_epoch = overview.charters[&scope].epoch.0;
     let epoch_of = |row: Row| row.decided().map_or(0, |version| version.dot.sequence);
     // One host answers all three reads, so its cut has the force by the second. A seam that kept its quorum has no loss.
-    if epoch_of(operator.read_row(scope, CHARTER_KEY).await?) < forced_at {
+    // One whose last handover is lost has yet to be forced.
+    if epoch_of(operator.read_row(scope, CHARTER_KEY).await?) < known_epoch {
         return Ok(false);
     }
     let epoch = epoch_of(operator.read_row(root, &key).await?);

@@ -310,6 +310,7 @@ impl Sessions {
         history.find_missed_cuts(census.as_ref(), (&mut self.uploads.clerk, &mut self.outbox), current)?;
         for (id, device) in bereft {
             if self.lost_history.may_start_over(device, current)? {
+                self.note_last_cut(id, current)?;
                 self.start_over(id, current);
             }
         }
