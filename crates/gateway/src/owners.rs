@@ -8,7 +8,8 @@
 //! and it has heard all receipts. So of two that start at once, at least one finds the other, and waits for it.
 //!
 //! Silence excuses nobody, since a gateway that is cut off goes on selling. Nor does a replacement under its name, which inherits
-//! its answers and not its notice. Only an operator does, by revoking it.
+//! its answers and not its notice. Only an operator does, by revoking it or by moving it. A move is announced only once the
+//! cut has all the old id's answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use seamline_api::failure::{Code, Failure};
 use seamline_core::rights::Enrolment;
+use seamline_core::roll::MOVED_PREFIX;
 use seamline_core::{DeviceId, codec};
 use seamline_device::{Device, Error, Shape, View, Whose};
 use serde::{Deserialize, Serialize};
@@ -67,14 +69,16 @@ pub struct Owners {
     gateways: Mutex<Arc<Gateways>>,
     /// The devices that it last waited for.
     awaited: Mutex<Vec<String>>,
+    /// The gateways' ids that a move has left behind. None until it has asked.
+    moved: Mutex<Option<BTreeSet<String>>>,
 }
 
 impl Owners {
     /// It must come before the device watches [`Self::own_rows`].
     pub fn new(device: Device, wanted_prefix: String) -> Result<Self, Error> {
         let id = device.identity().device.to_string();
-        let owners =
-            Self { device, id, wanted_prefix, gateways: Mutex::default(), awaited: Mutex::default() };
+        let (gateways, awaited, moved) = Default::default();
+        let owners = Self { device, id, wanted_prefix, gateways, awaited, moved };
         if !owners.device.shapes()?.contains(&owners.own_rows()) {
             owners.device.save_memo(NOT_UPGRADED_MEMO)?;
         }
@@ -125,7 +129,7 @@ impl Owners {
         }
     }
 
-    /// Asks for the wanted prefix, unless a gateway of another name has it, and is not revoked. No request may be taking a new key.
+    /// Asks for the wanted prefix, unless a gateway of another name has it, and is not gone. No request may be taking a new key.
     pub fn bid(&self) -> Result<(), Error> {
         let (gateways, name) = (self.read()?, self.device.identity().name.clone());
         let mut prefix = Some(self.wanted_prefix.clone());
@@ -146,11 +150,11 @@ impl Owners {
         self.write(&Notice { bid: Bid { name, prefix, rank }, is_in_force: false, heeded })
     }
 
-    /// The gateway that has the wanted prefix, unless it is another that is revoked.
+    /// The gateway that has the wanted prefix, unless it is another that is gone.
     fn holder<'a>(&self, gateways: &'a Gateways) -> Result<Option<(&'a String, &'a Notice)>, Error> {
         let wanted = &self.wanted_prefix;
         match gateways.owner_of(wanted).filter(|(_, notice)| notice.bid.prefix.as_ref() == Some(wanted)) {
-            Some((id, _)) if *id != self.id && self.revoked()?.contains(id) => Ok(None),
+            Some((id, _)) if *id != self.id && self.gone()?.contains(id) => Ok(None),
             holder => Ok(holder),
         }
     }
@@ -160,6 +164,11 @@ impl Owners {
     /// `requests_ended` must wait for the requests that are under way when it is first polled.
     pub async fn advance(&self, requests_ended: impl Future<Output = ()>) -> Result<bool, Error> {
         let gateways = self.adopt()?;
+        let lacks_prefix = gateways.notices.get(&self.id).is_some_and(|own| own.bid.prefix.is_none());
+        if lacks_prefix && self.moved.lock().unwrap_or_else(PoisonError::into_inner).is_none() {
+            // It may be the successor, under another name, of the gateway that has its prefix.
+            self.hear_of_moves(gateways.notices.keys()).await?;
+        }
         let (Some(mut own), Some(_)) = (gateways.notices.get(&self.id).cloned(), self.holder(&gateways)?)
         else {
             // A restore has taken its notice, or the gateway that had its prefix has left that.
@@ -178,10 +187,12 @@ impl Owners {
         let so_far = self.device.commit(|_| Ok::<_, Error>(()))?;
         timeout(RECEIPT_TIME, so_far.received()).await.map_err(|_| Error::TimedOut)??;
         // A device may have answered until it was revoked, so the receipts are heard after that.
-        let revoked = self.revoked()?;
+        let gone = self.gone()?;
         self.device.hear_all_receipts(Whose::GivenByHostsOf(self.device.home())).await?;
         let mut unheeding = self.unheeding(&own.bid).await?;
-        unheeding.retain(|id, _| !revoked.contains(id));
+        unheeding.retain(|id, _| !gone.contains(id));
+        let moved = self.hear_of_moves(unheeding.keys()).await?;
+        unheeding.retain(|id, _| !moved.contains(id));
         *self.awaited.lock().unwrap_or_else(PoisonError::into_inner) =
             unheeding.iter().map(|(id, name)| format!("{name} ({id})")).collect();
         if unheeding.is_empty() {
@@ -247,8 +258,30 @@ impl Owners {
         self.device.commit(|transaction| transaction.put_unrecorded(self.device.home(), &key, json)).map(drop)
     }
 
-    fn revoked(&self) -> Result<BTreeSet<String>, Error> {
-        Ok(self.device.topology()?.revoked.iter().map(DeviceId::to_string).collect())
+    /// The ids that are known to be revoked, or left behind by a move.
+    fn gone(&self) -> Result<BTreeSet<String>, Error> {
+        let mut gone = self.moved.lock().unwrap_or_else(PoisonError::into_inner).clone().unwrap_or_default();
+        gone.extend(self.device.topology()?.revoked.iter().map(DeviceId::to_string));
+        Ok(gone)
+    }
+
+    /// Returns those of some ids that have announced a move. The view then has all their answers, since a read's answer
+    /// follows a cut that is as new.
+    async fn hear_of_moves(&self, ids: impl Iterator<Item = &String>) -> Result<BTreeSet<String>, Error> {
+        let mut moved = BTreeSet::new();
+        for id in ids.filter(|id| id.parse::<DeviceId>().is_ok()) {
+            let key = format!("{MOVED_PREFIX}{id}");
+            let fetched = self.device.fetch(self.device.root(), &[&key], &[]).await?;
+            if fetched.entries.iter().any(|entry| entry.row.is_written()) {
+                moved.insert(id.clone());
+            }
+        }
+        self.moved
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .get_or_insert_default()
+            .extend(moved.clone());
+        Ok(moved)
     }
 }
 

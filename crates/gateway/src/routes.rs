@@ -34,6 +34,8 @@ const DESCRIPTION: &str = include_str!("openapi.json");
 /// A sale or a reservation of up to this size is read before it has a place, since its refusal may need none.
 const SMALL_BODY_BYTES_MAX: usize = 4 << 10;
 pub(super) const BODY_TIME: Duration = Duration::from_secs(10);
+/// For the receipt without which a customer's codes would end with this gateway's id.
+const RECORDING_TIME: Duration = Duration::from_secs(10);
 const WAIT_MS_MAX: u32 = 20_000;
 
 type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
@@ -235,7 +237,7 @@ async fn codes(
     path: SalePath,
     query: Result<Query<CodesQuery>, QueryRejection>,
 ) -> Answer {
-    Ok(Json(gateway.commands.codes(&sale_name(path)?, query?.0.line).await?))
+    Ok(Json(gateway.commands.lasting_codes(&sale_name(path)?, query?.0.line, RECORDING_TIME).await?))
 }
 
 async fn takings(

@@ -81,7 +81,7 @@ pub(crate) struct Verified {
     pub signer: Signatory,
     /// Whether the gate may take the signer's word for a line that is not on its list.
     pub trust: Result<(), BadCode>,
-    /// Whether a revoked device signed it for another's sale. It then counts only if it is [from before a move](crate::reprints).
+    /// Whether a revoked device signed it for another's sale. It then counts only if it is [recorded](crate::reprints).
     pub is_revoked_reprint: bool,
 }
 

@@ -20,7 +20,7 @@
 //! A payment for an order of another day or site also has a copy, at `ledger/<day>/~/<stamp>` in the paying till's site.
 //! So one prefix has all of a day's takings.
 //!
-//! A moved device's [reprints](crate::reprints) are at `gate/<gate day>/~<site>/<day>/<stall>/<id>/add/<line>:<stamp>`. No site
+//! Recorded [reprints](crate::reprints) are at `gate/<gate day>/~<site>/<day>/<stall>/<id>/add/<line>:<stamp>`. No site
 //! has such a name, so no release takes those for a sale's rows.
 
 use std::collections::BTreeSet;
@@ -151,7 +151,7 @@ impl GateList {
         [self.clone()].into_iter().chain(others).collect()
     }
 
-    /// The rows in which moved devices say that they had reprinted a line.
+    /// The rows in which devices say that they had reprinted a line.
     pub(crate) fn reprints(&self, sale: &SaleName, line: &Name) -> Shape {
         Shape::new(self.site, format!("gate/{}/{STAMP_SIGN}{sale}/add/{line}:", self.day))
     }
