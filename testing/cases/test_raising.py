@@ -9,7 +9,7 @@ from threading import Event
 
 from pytest import mark
 
-from cases.rig import BEER, NEW, OLD, V34, V35, Cluster, Device, eventually, expect, line, run, until
+from cases.rig import BEER, NEW, OLD, V34, V35, V36, Cluster, Device, eventually, expect, line, run, until
 
 RAISE = ["--raise-format"]
 RELEASES = mark.parametrize("release", [OLD, V34], ids=["33", "34"])
@@ -170,11 +170,12 @@ def test_a_command_refuses_a_cluster_that_an_earlier_build_runs_below_format_35(
 
 
 @mark.fixed("raising-5")
-def test_a_cluster_of_format_35_is_upgraded_and_rolled_back_while_it_sells() -> None:
-    cluster = Cluster(binary=V35)
+@mark.parametrize("release", [V35, V36], ids=["35", "36"])
+def test_a_cluster_is_upgraded_and_rolled_back_while_it_sells(release: str) -> None:
+    cluster = Cluster(binary=release)
     tills = cluster.device("till", "earlier"), cluster.device("till", "later", binary=NEW)
     with selling(*tills) as sold:
-        for binary, number in itertools.product([NEW, V35, NEW], cluster.servers):
+        for binary, number in itertools.product([NEW, release, NEW], cluster.servers):
             put_on(cluster, binary, number)
             cluster.start(number)
             cluster.wait_until_well()

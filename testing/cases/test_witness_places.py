@@ -5,7 +5,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import CONTROL, NEW, V35, Cluster, Device, expect, line, result, run
+from cases.rig import CONTROL, NEW, V35, V36, Cluster, Device, expect, line, result, run
 from cases.rig.processes import CLEANUP
 
 STRACE = ["strace", "-f", "-o", "/dev/null", "-e"]
@@ -92,14 +92,15 @@ def test_a_witness_on_fat_is_refused(magic: str) -> None:
 
 
 @mark.fixed("bearer")
-def test_a_till_keeps_its_rights_between_releases_whether_or_not_its_marker_bears_the_witness() -> None:
-    cluster = Cluster(binary=V35)
+@mark.parametrize("old", [V35, V36], ids=["35", "36"])
+def test_a_till_keeps_its_rights_between_releases_whether_or_not_its_marker_bears_the_witness(old: str) -> None:
+    cluster = Cluster(binary=old)
     cluster.office(cap=20)
     till = cluster.device("till")
     till.hold("cap", count=10)
     till.sync().close()
     cluster.kill()
-    for turn, (binary, stop) in enumerate([(V35, till.kill), (NEW, till.close), (V35, till.close), (NEW, till.kill), (V35, till.close)]):
+    for turn, (binary, stop) in enumerate([(old, till.kill), (NEW, till.close), (old, till.close), (NEW, till.kill), (old, till.close)]):
         till.binary = binary
         till.open()
         expect(sells_offline(till, 2 * turn + 1) and sells_offline(till, 2 * turn + 2), f"turn {turn} passes for a restore")

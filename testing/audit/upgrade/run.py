@@ -1,4 +1,4 @@
-"""A cluster of the last release is upgraded, rolled back, upgraded again and finalized, while devices of both releases trade."""
+"""A cluster of format 35 or 36 is upgraded, rolled back, upgraded again and finalized, while devices of both releases trade."""
 
 import copy
 import hashlib
@@ -19,7 +19,7 @@ from .devices import UPGRADE_FLAG
 from .releases import add_old_binary, old_binary
 
 FAULTS = ["kill_briefly", "kill_hosts", "pause", "empty_disk"]
-OLD_FORMAT, NEW_FORMAT = 36, 37
+NEW_FORMAT = 37
 # The apps restart this often, and an upgrade of theirs takes effect then.
 ROUND_S = 10
 WINDOW_S = 5
@@ -28,6 +28,7 @@ SHORT = ["--seconds", "5", "--devices", "3", "--small-logs"]
 
 def add_options(parser):
     add_old_binary(parser)
+    parser.add_argument("--format", type=int, choices=[35, 36], default=36, help="of the old release")
     parser.add_argument("--seconds", type=int, default=30, help="of each of the five stages between the steps")
     parser.add_argument("--devices", type=int, default=9)
     parser.add_argument("--small-logs", action="store_true")
@@ -146,7 +147,7 @@ class Upgrade:
         (self.given.folder / UPGRADE_FLAG).touch()
         self.trade()
         box_office.check_codes()
-        self.verdict.expect("format_waits_for_finalize", self.formats() == {OLD_FORMAT})
+        self.verdict.expect("format_waits_for_finalize", self.formats() == {self.given.format})
 
         self.roll_back()
         self.trade()
@@ -174,7 +175,7 @@ def report_times(times, verdict):
 
 
 def run(given, verdict):
-    old = old_binary(given, OLD_FORMAT)
+    old = old_binary(given, given.format)
     founding = copy.copy(given)
     hosts, tuning = HOSTS | {SITE: [2, 3, 4]}, SMALL if given.small_logs else {}
     founding.binary = old

@@ -66,7 +66,7 @@ class Cluster:
 
     @classmethod
     def at_format_35(cls, **layout: Any) -> Self:
-        """It runs this build, but is not finalized. So the last release reads its backups."""
+        """It runs this build, but is not finalized. So release 0.3.0 reads its backups."""
         cluster = cls(binary=V35, **layout)
         cluster.upgrade()
         return cluster
@@ -218,7 +218,7 @@ class Cluster:
         return said
 
     def restore_at_format_35(self, backup: str) -> None:
-        """The last release restores it, and is then upgraded but not finalized."""
+        """Release 0.3.0 restores it, and is then upgraded but not finalized."""
         self.install(V35)
         self.restore(backup)
         self.upgrade()
