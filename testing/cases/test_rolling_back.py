@@ -33,7 +33,7 @@ def test_a_till_keeps_its_sales_rights_and_tables_on_each_change_of_release(is_k
         paid = till.attempt("sql", sql=PAID)
         expect(paid.get("rows") == [[len(sales), 4500 * len(sales)]], f"after {len(sales)} sales its tables say {paid}")
     expect(result(till.sync().offer("more", line("cap"))) == "sold_out", "a cap is left")
-    expect(cluster.confirmed() == sales and not cluster.alarms(), f"the books have {cluster.confirmed()}, and the alarms {cluster.alarms()}")
+    expect(cluster.confirmed() == sales and not cluster.alarms(), f"the books have {cluster.confirmed()}, beside {cluster.alarms()}")
 
 
 def test_a_till_that_has_gone_back_keeps_no_erased_name() -> None:
