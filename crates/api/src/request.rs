@@ -112,6 +112,7 @@ pub enum Op {
     Scan(Scan),
     Codes {
         sale: SaleName,
+        #[serde(default, deserialize_with = "selection")]
         line: Option<Name>,
     },
     Takings {
@@ -444,7 +445,9 @@ pub struct Line {
 #[serde(deny_unknown_fields)]
 pub struct Refund {
     pub sale: SaleName,
+    #[serde(default, deserialize_with = "selection")]
     pub lines: Option<Vec<Name>>,
+    #[serde(default, deserialize_with = "selection")]
     pub places: Option<Vec<u64>>,
     pub cashier: Option<String>,
     pub tender: Option<String>,
@@ -458,7 +461,9 @@ pub struct Refund {
 #[serde(deny_unknown_fields)]
 pub struct Upgrade {
     pub sale: SaleName,
+    #[serde(default, deserialize_with = "selection")]
     pub line: Option<Name>,
+    #[serde(default, deserialize_with = "selection")]
     pub places: Option<Vec<u64>>,
     pub to: Line,
     pub new_line: Option<Name>,
@@ -475,7 +480,9 @@ pub struct Upgrade {
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
     pub sale: SaleName,
+    #[serde(default, deserialize_with = "selection")]
     pub line: Option<Name>,
+    #[serde(default, deserialize_with = "selection")]
     pub places: Option<Vec<u64>>,
     pub to: Customer,
     pub new_line: Option<Name>,
@@ -517,6 +524,7 @@ pub struct Scan {
     pub day: Option<Name>,
     pub scan: Option<Name>,
     pub exit: Option<bool>,
+    #[serde(default, deserialize_with = "selection")]
     pub items: Option<Vec<String>>,
 }
 
