@@ -88,7 +88,8 @@ impl Dialogue {
         self.output.flush().await;
         if !self.output.is_closed() {
             // A memo that stays is only told of again.
-            self.commands.device.forget_memos(UNTOLD_PREFIX).await.ok();
+            self.commands.device.forget_memos_at_once(UNTOLD_PREFIX).ok();
+            self.commands.device.all_saved().await.ok();
         }
     }
 }

@@ -383,11 +383,6 @@ impl<S: Storage> Replica<S> {
         self.io.write(&batch)
     }
 
-    /// Drops some of the memos whose names have a prefix, and says whether there were any. They show until the [`Self::save_point`].
-    pub fn forget_memos(&mut self, prefix: &str) -> Result<bool, Error> {
-        self.view.forget_memos(&mut self.io, prefix)
-    }
-
     /// Commits groups that the library itself has made, and returns the last.
     pub(super) fn append_all(&mut self, now: Moment, groups: EditLists) -> Result<Committed<()>, Error> {
         let mut last = self.committed((), None);

@@ -5,6 +5,7 @@ use serde::Serialize;
 use super::Replica;
 use crate::Error;
 use crate::storage::{Storage, Table, WriteBatch};
+use crate::view::MemoSweep;
 use crate::wallet::list_pendings;
 
 impl<S: Storage> Replica<S> {
@@ -13,6 +14,11 @@ impl<S: Storage> Replica<S> {
         let mut batch = WriteBatch::default();
         batch.put(Table::Memos.key_at(0, name), value);
         self.io.save(&batch)
+    }
+
+    /// Takes one step of a sweep, and says whether it may have more. What it drops shows until the [`Self::save_point`].
+    pub(crate) fn forget_memos(&mut self, sweep: &mut MemoSweep) -> Result<bool, Error> {
+        self.view.forget_memos(&mut self.io, sweep)
     }
 
     /// The keys of the pending transactions, saved or not.

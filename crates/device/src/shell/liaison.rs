@@ -26,6 +26,7 @@ use super::hint_ageing::age_hints;
 use super::hints::{MEMO_PREFIX, Nearby};
 use super::past_hints::{TopicOf, publish_past};
 use super::shared::Shared;
+use crate::view::{MemoOwner, MemoSweep};
 use crate::{ConnectionId, Error, Output, Replica, StorageError};
 
 /// The mesh's file, in the device's directory.
@@ -207,7 +208,8 @@ async fn publish(shared: Arc<Shared>, nearby: Arc<Nearby>) {
                 sync_at = Instant::now() + SYNC_INTERVAL;
                 if nearby.neighbourhood.sync().await.is_ok() {
                     for name in published.drain(..) {
-                        shared.call(|replica, _| replica.forget_memos(&name)).ok();
+                        let mut sweep = MemoSweep::new(MemoOwner::Library, &name);
+                        shared.call(|replica, _| replica.forget_memos(&mut sweep)).ok();
                         yield_now().await;
                     }
                 }

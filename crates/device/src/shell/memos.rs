@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use super::Device;
 use crate::Error;
+use crate::view::{MemoOwner, MemoSweep};
 
 impl Device {
     /// Like [`Self::leave_memo`], but [`Self::all_saved`] waits for the memo.
@@ -16,9 +17,20 @@ impl Device {
         self.shared().call(|replica, _| replica.save_memo(name, value))
     }
 
-    /// Like [`Self::forget_memos`], but it neither yields nor waits for [`Self::all_saved`].
+    /// Drops each of the app's [memos](crate::Transaction::memo) whose name has a prefix. Until then, each stays.
+    pub async fn forget_memos(&self, prefix: &str) -> Result<(), Error> {
+        let mut sweep = MemoSweep::new(MemoOwner::App, prefix);
+        while self.shared().call(|replica, _| replica.forget_memos(&mut sweep))? {
+            seamline_platform::task::yield_now().await;
+        }
+        self.all_saved().await
+    }
+
+    /// The same for the library's own memos, but it neither yields nor waits for [`Self::all_saved`]. It is not for apps.
+    #[doc(hidden)]
     pub fn forget_memos_at_once(&self, prefix: &str) -> Result<(), Error> {
-        while self.shared().call(|replica, _| replica.forget_memos(prefix))? {}
+        let mut sweep = MemoSweep::new(MemoOwner::Library, prefix);
+        while self.shared().call(|replica, _| replica.forget_memos(&mut sweep))? {}
         Ok(())
     }
 

@@ -10,6 +10,7 @@ mod blank;
 mod detached;
 mod finite;
 mod memory;
+mod memos;
 mod overlay;
 mod owners;
 mod queries;
@@ -21,6 +22,7 @@ mod unsynced;
 
 pub use detached::DetachedRows;
 pub(crate) use memory::Memory;
+pub(crate) use memos::{MemoOwner, MemoSweep};
 use overlay::Overlay;
 pub(crate) use owners::Owners;
 pub use queries::{Changes, QueryId, QueryStep};
