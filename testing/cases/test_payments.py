@@ -478,7 +478,7 @@ def test_exports_the_console_and_an_archive_give_tenders_tips_and_tax_apart() ->
 
     until(lambda: shown() == (drawers(takings), 330, 3), 0.5)
     desk.offline().ask("correct", sale=wrong[1], tender="voucher")
-    assert "takings of 2939 GBP" in cluster.must("archive", "fri.archive", *FRIDAY)
+    assert "takings of 29.39 GBP" in cluster.must("archive", "fri.archive", *FRIDAY)
     reader = cluster.device("inspector").sync()
     assert reader.books() == {} and reader.ask("takings", day="fri", site="north") == takings
     late = desk.online().sync().ask("takings", day="fri", site="north")

@@ -1,6 +1,8 @@
 """Prices that end up in another currency than the one that they were written in."""
 
-from cases.rig import CONTROL, Cluster, Device, expect, result
+from pathlib import Path
+
+from cases.rig import CONTROL, Cluster, Device, expect, result, run
 from cases.rig.processes import Json
 from cases.rig.workbooks import write_workbook
 from pytest import mark
@@ -19,7 +21,7 @@ def listing(office: Device, item: str) -> Json:
     return next((it for it in office.sync().ask("catalog")["items"] if it["item"] == item), {})
 
 
-@mark.bug("field-12")
+@mark.fixed("field-12")
 def test_a_workbooks_price_in_euros_is_not_listed_in_pounds() -> None:
     cluster, office = site_in("GBP")
     pounds, euros = "[$£-809]#,##0.00", "#,##0.00\\ [$€-407]"
@@ -31,7 +33,20 @@ def test_a_workbooks_price_in_euros_is_not_listed_in_pounds() -> None:
     expect(CONTROL or listed.get("currency") != "GBP", f"a cell that shows 120.75 € is listed as {listed}")
 
 
-@mark.bug("field-17")
+@mark.fixed("field-12")
+@mark.needs("soffice")
+@mark.parametrize("kind", ["xls", "ods"])
+def test_the_sign_that_a_cell_shows_counts_in_every_kind_of_workbook(kind: str) -> None:
+    cluster, office = site_in("EUR")
+    for name, shown in [("pounds", "[$£-809]#,##0.00"), ("euros", "#,##0.00\\ [$€-407]")]:
+        write_workbook(f"{name}.xlsx", [HEADER, ["north", name, "unlimited", (120.75, shown)]])
+    run("soffice", "-env:UserInstallation=" + Path("profile").resolve().as_uri(), "--convert-to", kind, "pounds.xlsx", "euros.xlsx").must()
+    cluster.command("import", f"euros.{kind}").must()
+    worked, said = cluster.command("import", f"pounds.{kind}")
+    expect(not worked and "has £" in said, f"a cell that shows £120.75 is listed as {listing(office, 'pounds')}: {said}")
+
+
+@mark.fixed("field-17")
 @mark.parametrize("price, currency, own_sign", [("$45.00", "SEK", "USD"), ("£45.00", "PHP", "GBP")])
 def test_a_sign_is_not_taken_for_a_currency_that_never_has_it(price: str, currency: str, own_sign: str) -> None:
     cluster, office = site_in(own_sign if CONTROL else currency)
@@ -41,7 +56,7 @@ def test_a_sign_is_not_taken_for_a_currency_that_never_has_it(price: str, curren
     expect(listed.get("currency") != currency, f"{price} is listed as {listed}")
 
 
-@mark.bug("field-16")
+@mark.fixed("field-16")
 def test_a_price_that_is_listed_again_after_a_change_of_currency_sells() -> None:
     cluster, office = site_in("GBP")
     cluster.load(f"{','.join(HEADER)}\nnorth,cap,unlimited,10.00\n").must()
@@ -54,7 +69,7 @@ def test_a_price_that_is_listed_again_after_a_change_of_currency_sells() -> None
         expect(result(sold) == "confirmed" and (sold["total"], sold["currency"]) == (1200, "EUR"), f"{listing(office, 'cap')}: {sold}")
 
 
-@mark.bug("field-15")
+@mark.fixed("field-15")
 def test_a_price_keeps_its_currency_if_a_file_gives_another_and_no_price() -> None:
     cluster, office = site_in("GBP")
     header = f"{','.join(HEADER)},currency\n"
@@ -64,9 +79,25 @@ def test_a_price_keeps_its_currency_if_a_file_gives_another_and_no_price() -> No
     expect((listed["price"], listed["currency"]) != (2000, "SEK"), f"a shirt of 20.00 GBP is now listed as {listed}")
 
 
-@mark.bug("field-21")
+@mark.fixed("field-21")
 def test_a_price_in_yen_may_stand_before_its_tax_rate() -> None:
     cluster = Cluster()
     office = cluster.office()
     worked, said = cluster.load(f"{','.join(HEADER)},tax_rate,currency\nnorth,shirt,unlimited,4500,{8 if CONTROL else 10},JPY\n")
     expect(worked and listing(office, "shirt")["price"] == 4500, said)
+
+
+@mark.fixed("field-16")
+def test_set_item_guesses_no_currency_for_a_price_after_a_change_of_currency() -> None:
+    _, office = site_in("GBP")
+    office.ask("set_item", item="cap", unlimited=True, price=1000)
+    office.sync().ask("set_currency", scope="north", currency="EUR")
+    answer = office.sync().attempt("set_item", item="cap", price=1200)
+    expect("name the `currency`" in str(answer), f"the cap is listed as {listing(office, 'cap')}")
+
+
+@mark.fixed("screen-13")
+def test_a_dry_run_shows_each_price_as_people_write_it() -> None:
+    cluster, _ = site_in("GBP")
+    said = cluster.load(f"{','.join(HEADER)},currency\nnorth,cap,unlimited,45.00,\nnorth,fan,unlimited,4500,JPY\n", "--dry-run").must()
+    expect("45.00 GBP" in said and "4500 JPY" in said, said)

@@ -16,7 +16,7 @@ def expect_price(cluster: Cluster, is_imported: bool, price: int, currency: str)
         expect(sold["total"] == price, f"a ticket that the file prices at {price} {currency} sells for {sold['total']}")
 
 
-@mark.bug("money-4")
+@mark.fixed("money-4")
 def test_a_price_in_yen_is_not_multiplied_by_the_decimals_that_the_files_pounds_need() -> None:
     cluster = Cluster(south=[1, 2, 3])
     catalog = f"{HEADER},currency\nsouth,ticket,unlimited,{'45.00' if CONTROL else '45'},GBP\nnorth,ticket,unlimited,4500,JPY\n"
@@ -26,7 +26,7 @@ def test_a_price_in_yen_is_not_multiplied_by_the_decimals_that_the_files_pounds_
     expect_price(cluster, worked, 4500, "JPY")
 
 
-@mark.bug("money-4")
+@mark.fixed("money-4")
 @mark.parametrize("currency, written, exact, price", [("JPY", "4500.00", "4500", 4500), ("KWD", "4.50", "4.500", 4500)])
 def test_a_price_has_the_decimals_of_its_sites_currency(currency: str, written: str, exact: str, price: int) -> None:
     cluster = Cluster()

@@ -8,8 +8,9 @@ use regex::Regex;
 use seamline_core::{Scope, spelling};
 use seamline_device::Supply;
 
-use crate::currencies::SIGNS;
+use crate::price::{self, Price};
 use crate::sheet::SHOWN_OTHERWISE;
+use crate::signs::Sign;
 use crate::{Catalog, Error, Listing, count, mangled, seats, terms};
 
 /// How far down a header may be, below a title or the like.
@@ -18,11 +19,11 @@ const NAMES: [&str; 10] =
     ["scope", "item", "stock", "seats", "title", "price", "admits", "days", "tax_rate", "currency"];
 /// The columns in which a number means the same, however it is formatted.
 const AMOUNTS: [&str; 4] = ["stock", "price", "admits", "tax_rate"];
-/// No currency has more.
-const DECIMALS_MAX: u32 = 4;
-/// A price with a decimal comma, or with a comma before its last thousands.
-static PARTED_PRICE: LazyLock<Regex> =
-    LazyLock::new(|| mangled::whole(r"[^\d.,]*(\d+,\d\d|[1-9]\d?\d?,\d{3}(\.\d+)?)\s*\p{Sc}?"));
+/// A price with a decimal comma.
+static PARTED_DECIMALS: LazyLock<Regex> = LazyLock::new(|| mangled::whole(r"[^\d.,]*\d+,\d\d\s*\p{Sc}?"));
+/// A price with a comma before its last thousands.
+static PARTED_THOUSANDS: LazyLock<Regex> =
+    LazyLock::new(|| mangled::whole(r"[^\d.,]*[1-9]\d?\d?,\d{3}(\.\d+)?\s*\p{Sc}?"));
 /// A tax rate with a decimal comma.
 static PARTED_RATE: LazyLock<Regex> = LazyLock::new(|| mangled::whole(r"\d\d?,(\d\d?|\d+\s*%)"));
 const NO_HEADER: &str = "there is no header that names the columns scope and item, and stock or seats";
@@ -32,8 +33,9 @@ pub enum Cell<'a> {
     Text(&'a str),
     /// A workbook's number. Any point in it is a decimal one.
     Number(&'a str),
-    /// The digits of a number that its spreadsheet shows in another way, such as `00417` or `101,102,103`.
-    Formatted(&'a str),
+    /// The digits of a number that its spreadsheet shows in another way, such as `00417` or `101,102,103`, and the
+    /// sign of any currency that it shows.
+    Formatted(&'a str, Option<&'a Sign>),
     /// A number that its spreadsheet shows as a percentage, such as `20%` for 0.2.
     Percentage(&'a str),
     /// Why the cell has no text. That matters only in a column that is read.
@@ -45,7 +47,6 @@ pub enum Cell<'a> {
 pub struct Reader {
     /// None for a workbook.
     delimiter: Option<char>,
-    decimals: Option<u32>,
     /// Those of the prices so far.
     decimal_marks: BTreeSet<char>,
     /// For each mark, the first stock in which it may be a decimal mark, with its line.
@@ -68,8 +69,8 @@ struct Header {
 }
 
 impl Reader {
-    pub fn new(delimiter: Option<char>, decimals: Option<u32>) -> Self {
-        Self { delimiter, decimals, ..Self::default() }
+    pub fn new(delimiter: Option<char>) -> Self {
+        Self { delimiter, ..Self::default() }
     }
 
     pub fn has_header(&self) -> bool {
@@ -100,9 +101,11 @@ impl Reader {
             }
             let unshifted = match self.delimiter {
                 Some(delimiter) => header.check_unshifted(cells, written, delimiter),
-                None => header.check_own_supply(cells, shared),
+                None => header.check_own_supply(cells, shared).map(|()| None),
             };
-            unshifted.and_then(|()| header.pick(cells)).and_then(|texts| self.take_item(line, texts))
+            let picked =
+                unshifted.and_then(|rejoined| Ok((header.pick(cells)?, header.price(cells, rejoined)?)));
+            picked.and_then(|(texts, price)| self.take_item(line, texts, price))
         } else {
             self.title_line.get_or_insert(line);
             Ok(())
@@ -164,8 +167,13 @@ impl Reader {
         Ok(())
     }
 
-    fn take_item(&mut self, line: u64, texts: [&str; NAMES.len()]) -> Result<(), String> {
-        let [scope, item, stock, seats, terms @ ..] = texts;
+    fn take_item(
+        &mut self,
+        line: u64,
+        texts: [&str; NAMES.len()],
+        price: Option<Price>,
+    ) -> Result<(), String> {
+        let [scope, item, stock, seats, title, price_text, admits, days, tax_rate, currency] = texts;
         if scope.is_empty() || item.is_empty() {
             return Err(format!("the {} is empty", if item.is_empty() { "item" } else { "scope" }));
         }
@@ -184,21 +192,19 @@ impl Reader {
         if let Some(mark) = count::doubtful_mark(stock) {
             self.doubtful_stocks.entry(mark).or_insert((line, stock.to_owned()));
         }
-        let [_, price, ..] = terms;
-        self.decimal_marks.extend(terms::decimal_mark(price));
-        if let Some(mark) = count::doubtful_mark(price.trim_matches(|c: char| !c.is_ascii_digit())) {
-            self.doubtful_prices.entry(mark).or_insert((line, price.to_owned()));
+        self.decimal_marks.extend(price::decimal_mark(price_text));
+        if let Some(mark) = count::doubtful_mark(price_text.trim_matches(|c: char| !c.is_ascii_digit())) {
+            self.doubtful_prices.entry(mark).or_insert((line, price_text.to_owned()));
         }
-        let sign = price.chars().find(|c| SIGNS.contains(c));
-        let mut terms = terms::read(terms, self.decimals)?;
-        if supply.is_none() || terms != seamline_tickets::Listing::default() {
+        let mut terms = terms::read([title, admits, days, tax_rate, currency])?;
+        if supply.is_none() || price.is_some() || terms != seamline_tickets::Listing::default() {
             terms.unlimited = Some(supply.is_none());
         }
         terms.check().map_err(|error| error.to_string())?;
         match self.catalog.items.entry(scope).or_default().entry(spelling::composed(item).into_owned()) {
             Entry::Occupied(earlier) => Err(format!("{item:?} is already on line {}", earlier.get().line)),
             Entry::Vacant(place) => {
-                place.insert(Listing { line, supply, terms, sign });
+                place.insert(Listing { line, supply, terms, price });
                 Ok(())
             }
         }
@@ -230,8 +236,14 @@ impl Header {
         Ok(())
     }
 
-    /// A delimiter inside a cell that is not quoted moves the later cells of its line to the right.
-    fn check_unshifted(&self, cells: &[Cell<'_>], written: &str, delimiter: char) -> Result<(), String> {
+    /// A delimiter inside a cell that is not quoted moves the later cells of its line to the right. Returns any price
+    /// that may have a decimal comma, since that depends on its currency.
+    fn check_unshifted(
+        &self,
+        cells: &[Cell<'_>],
+        written: &str,
+        delimiter: char,
+    ) -> Result<Option<String>, String> {
         if cells.len() > self.cells {
             return Err(format!(
                 "it goes past the header's last column: quote a cell that has {delimiter:?} in it, or remove the \
@@ -245,9 +257,7 @@ impl Header {
             let (column, next) = (column.filter(|_| delimiter == ',')?, column? + 1);
             let can_move_up = match Some(next) {
                 // A price of 500 may follow a stock of 2, but no second price then follows that.
-                it if it == price => {
-                    text(next) == "000" || terms::read_price(text(next + 1), Some(DECIMALS_MAX)).is_ok()
-                }
+                it if it == price => text(next) == "000" || Price::read(text(next + 1)).is_ok(),
                 it if it == stock => count::read(text(next + 1)).is_ok(),
                 it => ![scope, item, seats].contains(&it),
             };
@@ -257,13 +267,27 @@ impl Header {
             Err(format!(
                 "the stock may be {stock}: write it without a thousands separator, or put it in quotes"
             ))
-        } else if let Some(price) = rejoined(price).filter(|it| PARTED_PRICE.is_match(it)) {
-            Err(format!("the price may be {price}: write it as in 1250.00, or put it in quotes"))
+        } else if let Some(price) = rejoined(price).filter(|it| PARTED_THOUSANDS.is_match(it)) {
+            Err(price::parted(&price))
         } else if let Some(rate) = rejoined(tax_rate).filter(|it| PARTED_RATE.is_match(it)) {
             Err(format!("the tax rate may be {rate}: write it as in 5.5%, or put it in quotes"))
         } else {
-            Ok(())
+            Ok(rejoined(price).filter(|it| PARTED_DECIMALS.is_match(it)))
         }
+    }
+
+    /// A line's price, with all that its cell shows.
+    fn price(&self, cells: &[Cell<'_>], rejoined: Option<String>) -> Result<Option<Price>, String> {
+        let [_, _, _, _, _, column, ..] = self.columns;
+        let Some(cell) = column.and_then(|it| cells.get(it)).filter(|it| !it.is_blank()) else {
+            return Ok(None);
+        };
+        let mut price = Price::read(cell.text())?;
+        price.rejoined = rejoined;
+        if let Cell::Formatted(_, sign) = cell {
+            price.sign = sign.cloned();
+        }
+        Ok(Some(price))
     }
 
     /// A line's text under each of [`NAMES`].
@@ -286,12 +310,14 @@ impl<'a> Cell<'a> {
     fn text_under(&self, column: &str) -> Result<&'a str, String> {
         let why = match *self {
             Self::Unusable(why) => Some(why.to_owned()),
-            Self::Number(number) | Self::Formatted(number) if column == "stock" && number.contains('.') => {
+            Self::Number(number) | Self::Formatted(number, _)
+                if column == "stock" && number.contains('.') =>
+            {
                 Some(format!("is {number}, which is not a whole number"))
             }
             Self::Number(_) => None,
             Self::Percentage(_) => (column != "tax_rate").then(|| SHOWN_OTHERWISE.to_owned()),
-            Self::Formatted(number) => (!AMOUNTS.contains(&column)).then(|| {
+            Self::Formatted(number, _) => (!AMOUNTS.contains(&column)).then(|| {
                 format!(
                     "is the number {number}, shown in another way: format the cell as text, and type it again"
                 )
@@ -304,7 +330,7 @@ impl<'a> Cell<'a> {
 
     fn text(&self) -> &'a str {
         match self {
-            Self::Text(text) | Self::Number(text) | Self::Formatted(text) | Self::Percentage(text) => {
+            Self::Text(text) | Self::Number(text) | Self::Formatted(text, _) | Self::Percentage(text) => {
                 trim(text)
             }
             Self::Unusable(_) => "",

@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use seamline_core::{Scope, codec, spelling};
 use seamline_device::{Device, Error as DeviceError, SeatMap, StockChange, StockError, Supply};
-use seamline_tickets::Currency;
+use seamline_tickets::{Currency, Listing as Terms};
 use tokio::time::{sleep, timeout};
 
-use crate::currencies::Signs;
+use crate::currencies::only_currency;
+use crate::signs::Signs;
 use crate::{Catalog, Error, Listing};
 
 /// How long a seam may give no answer before the import is left for the operator to run again.
@@ -22,12 +23,17 @@ const SILENCE_MAX: Duration = Duration::from_secs(120);
 const LISTED_AT_ONCE_MAX: usize = 2000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What a file says of each item that has a title, a price or other terms, by scope and name.
+pub type AllTerms = BTreeMap<Scope, BTreeMap<String, Terms>>;
+
 /// A catalog in which the seams found no fault.
 #[derive(Debug)]
 #[must_use = "nothing has been created yet"]
 pub struct Checked<'a> {
     catalog: &'a Catalog,
     device: &'a Device,
+    /// Each price in them has its currency, if the cluster or the file gives it one.
+    pub terms: AllTerms,
     /// The scopes that have no currency, and take that of all their prices.
     pub new_currencies: BTreeMap<Scope, Currency>,
 }
@@ -47,24 +53,23 @@ impl Catalog {
             let line = items.values().map(|listing| listing.line).min().unwrap_or_default();
             return Err(Error::Line { line, reason: StockError::UnknownScope(*scope).to_string() });
         }
-        let (mut signs, mut new_currencies) = (Signs::default(), BTreeMap::new());
-        for (scope, terms) in self.terms() {
+        let (mut all_terms, mut new_currencies) = (BTreeMap::new(), BTreeMap::new());
+        let mut signs = Signs::default();
+        for (&scope, items) in self.items.iter().filter(|(_, items)| items.values().any(Listing::has_terms)) {
             let listings = seamline_tickets::Catalog::new(device.clone());
-            let (outcomes, of_scope) =
-                (listings.check(scope, &terms).await?, listings.currency(scope).await?);
-            for (item, outcome) in terms.keys().zip(outcomes) {
-                let Listing { line, sign, .. } = self.items[&scope][item];
-                let listing = outcome.map_err(|error| Error::Line { line, reason: error.to_string() })?;
-                signs.check(line, sign, listing.currency.or(of_scope))?;
+            let of_scope = listings.fetch_currency(scope).await?;
+            let listed = listings.fetch_listings(scope).await?;
+            let terms = self.terms_in(scope, of_scope, &listed, &mut signs)?;
+            for (item, outcome) in terms.keys().zip(listings.check(scope, &terms).await?) {
+                outcome.map_err(|error| Error::Line { line: items[item].line, reason: error.to_string() })?;
             }
-            if let Some(currency) = self.only_currency(scope).filter(|_| of_scope.is_none())
-                && self.speaks_for(scope, &listings.listings(scope).await?, currency)
-            {
+            if let Some(currency) = only_currency(&terms, &listed).filter(|_| of_scope.is_none()) {
                 new_currencies.insert(scope, currency);
             }
+            all_terms.insert(scope, terms);
         }
         self.send(device, true, progress).await?;
-        Ok(Checked { catalog: self, device, new_currencies })
+        Ok(Checked { catalog: self, device, terms: all_terms, new_currencies })
     }
 
     /// Works on all the seams at once.
@@ -84,12 +89,12 @@ impl Checked<'_> {
     /// Creates the items. Those that already exist with the same supply are left alone, but take the file's terms.
     ///
     /// The terms go first, so that no item is on sale without them.
-    pub async fn create(self, progress: impl Fn(usize)) -> Result<(), Error> {
-        let Self { catalog, device, new_currencies } = self;
-        for (scope, terms) in catalog.terms() {
+    pub async fn create(&self, progress: impl Fn(usize)) -> Result<(), Error> {
+        let Self { catalog, device, .. } = *self;
+        for (&scope, terms) in &self.terms {
             let listings = seamline_tickets::Catalog::new(device.clone());
-            let mut commit = listings.set_all(scope, &terms).await?;
-            if let Some(&currency) = new_currencies.get(&scope) {
+            let mut commit = listings.set_all(scope, terms).await?;
+            if let Some(&currency) = self.new_currencies.get(&scope) {
                 commit = listings.set_currency(scope, currency).await?;
             }
             timeout(SILENCE_MAX, commit.received()).await.map_err(|_| DeviceError::TimedOut)??;

@@ -4,7 +4,8 @@
 //! Whatever has two is refused, with its line and the way to write each meaning.
 //!
 //! `text` and `workbook` turn a file into lines of cells. `columns` finds the header among those, and reads each later
-//! line with `count`, `seats` and `terms`. `create` sends the stock to the seams, and the terms to the catalog that tills read.
+//! line with `count`, `seats`, `price` and `terms`. `currencies` makes amounts of the prices, by what the cluster lists.
+//! `create` sends the stock to the seams, and the terms to the catalog that tills read.
 
 mod columns;
 mod count;
@@ -13,8 +14,10 @@ mod currencies;
 mod days;
 mod look;
 mod mangled;
+mod price;
 mod seats;
 mod sheet;
+mod signs;
 mod survey;
 mod terms;
 #[cfg(test)]
@@ -24,15 +27,18 @@ mod workbook;
 
 use std::collections::BTreeMap;
 
-pub use create::Checked;
+pub use create::{AllTerms, Checked};
 use seamline_core::Scope;
 use seamline_device::{SeatMap, Supply};
+use seamline_tickets::Currency;
 
 /// The items in a well-formed file.
 #[derive(Debug, Default)]
 pub struct Catalog {
     items: BTreeMap<Scope, BTreeMap<String, Listing>>,
     notes: Vec<String>,
+    /// As in [`Options`].
+    decimals: Option<u32>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -40,9 +46,15 @@ struct Listing {
     line: u64,
     /// None if the item has no stock limit.
     supply: Option<Supply>,
+    /// All but the price.
     terms: seamline_tickets::Listing,
-    /// That of a currency, beside the price.
-    sign: Option<char>,
+    price: Option<price::Price>,
+}
+
+impl Listing {
+    fn has_terms(&self) -> bool {
+        self.price.is_some() || self.terms != seamline_tickets::Listing::default()
+    }
 }
 
 /// What a file cannot say about itself.
@@ -52,7 +64,7 @@ pub struct Options {
     pub encoding: Option<String>,
     /// The sheet to read, if several of a workbook's have a catalog.
     pub sheet: Option<String>,
-    /// How many decimal places the currency has. Without it, each price must be written with two.
+    /// How many decimal places the currency has. Without it, each price must be written with all of them.
     pub decimals: Option<u32>,
 }
 
@@ -72,11 +84,12 @@ impl Catalog {
     /// Reads a whole file. Its header names the columns `scope` and `item`, and `stock` or `seats` or both.
     /// It may also have `title`, `price`, `admits`, `days`, `tax_rate` and `currency`.
     pub fn read(file: &[u8], options: &Options) -> Result<Self, Error> {
-        if workbook::is_workbook(file) {
-            workbook::read(file, options.sheet.as_deref(), options.decimals)
+        let catalog = if workbook::is_workbook(file) {
+            workbook::read(file, options.sheet.as_deref())?
         } else {
-            text::read(file, options.encoding.as_deref(), options.decimals)
-        }
+            text::read(file, options.encoding.as_deref())?
+        };
+        Ok(Self { decimals: options.decimals, ..catalog })
     }
 
     /// How many items it has.
@@ -111,14 +124,14 @@ impl Catalog {
         })
     }
 
-    /// The items that have a title, a price or any other terms, by scope and name.
-    pub fn terms(&self) -> impl Iterator<Item = (Scope, BTreeMap<String, seamline_tickets::Listing>)> {
-        let scopes = self.items.iter().map(|(&scope, items)| {
-            let said =
-                items.iter().filter(|(_, listing)| listing.terms != seamline_tickets::Listing::default());
-            (scope, BTreeMap::from_iter(said.map(|(item, listing)| (item.clone(), listing.terms.clone()))))
-        });
-        scopes.filter(|(_, terms)| !terms.is_empty())
+    /// Whether any item has a title, a price or other terms.
+    pub fn has_terms(&self) -> bool {
+        self.items.values().flat_map(BTreeMap::values).any(Listing::has_terms)
+    }
+
+    /// The currency of each line that names one.
+    pub fn currencies(&self) -> impl Iterator<Item = Currency> {
+        self.items.values().flat_map(BTreeMap::values).filter_map(|listing| listing.terms.currency)
     }
 
     /// A sentence for each part of the file that was left unread, such as a column of remarks.

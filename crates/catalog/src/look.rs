@@ -11,9 +11,12 @@ use regex::{Captures, Regex};
 
 use crate::count::{doubtful_mark, ungrouped};
 use crate::mangled::whole;
+use crate::signs::Sign;
 
 /// The parts of a format that are shown as they are, or not at all.
 static LITERAL: LazyLock<Regex> = LazyLock::new(|| pattern(r#""[^"]*"|\[[^\]]*\]|[\\_*]."#));
+/// A currency's sign, before any locale.
+static DECLARED_SIGN: LazyLock<Regex> = LazyLock::new(|| pattern(r"\[\$([^\]-]+)"));
 static CONDITION: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\[([<>=]+)([^\]]*)\]"));
 /// The [outline] of a format for a number in digits. Digits may follow only its decimals, and after a gap.
 static DECIMAL_FORMAT: LazyLock<Regex> = LazyLock::new(|| {
@@ -38,6 +41,8 @@ const DENOMINATOR_DIGITS_MAX: usize = 4;
 pub struct Look {
     /// Whether it shows a whole number as just its digits.
     pub is_plain: bool,
+    /// That of the currency that it shows.
+    pub sign: Option<Sign>,
     /// Those of its format that may show a number. With none, it shows any number in full.
     sections: Vec<Section>,
     /// If it shows a percentage, how it shows the number before the sign.
@@ -66,7 +71,7 @@ enum Precision {
 }
 
 impl Look {
-    pub const GENERAL: Self = Self { is_plain: true, sections: Vec::new(), percent: None };
+    pub const GENERAL: Self = Self { is_plain: true, sign: None, sections: Vec::new(), percent: None };
 
     /// That of a format's code, such as `#,##0.00`.
     pub fn of_format(format: &str) -> Self {
@@ -81,7 +86,12 @@ impl Look {
             sections.truncate(2);
         }
         let number = format.strip_suffix('%').filter(|rest| !rest.contains('%') && !rest.ends_with('\\'));
-        Self { is_plain: format == "0", sections, percent: number.map(|it| Self::of_format(it).into()) }
+        Self {
+            is_plain: format == "0",
+            sign: sign_of(format),
+            sections,
+            percent: number.map(|it| Self::of_format(it).into()),
+        }
     }
 
     /// That of a format which an xls file has only by its number.
@@ -113,7 +123,7 @@ impl Look {
         let section = Section { condition: None, precision, has_minus: before.contains(MINUS_SIGNS) };
         let number = shown.strip_suffix('%').filter(|rest| !rest.contains('%')).zip(hundredfold(stored));
         let percent = number.map(|(shown, stored)| Self::of_text(&stored, shown.trim_end()).into());
-        Self { is_plain: stored == shown, sections: vec![section], percent }
+        Self { is_plain: stored == shown, sign: Sign::in_text(shown), sections: vec![section], percent }
     }
 
     /// What it shows of a number, such as `20%`, if that is the number as an exact percentage.
@@ -189,6 +199,18 @@ impl Precision {
     }
 }
 
+/// The sign that a format shows. `_€` only leaves room for one.
+fn sign_of(format: &str) -> Option<Sign> {
+    if let Some(declared) = DECLARED_SIGN.captures(format) {
+        return Some(Sign::declared(&declared[1]));
+    }
+    let shown = LITERAL.replace_all(format, |it: &Captures| match it[0].split_at(1) {
+        ("\"" | "\\", rest) => rest.replace('"', ""),
+        _ => " ".into(),
+    });
+    Sign::in_text(&shown)
+}
+
 /// What a format's literal becomes in its outline: `9` for a digit, `p` for a point, `a` for a letter, a space for any
 /// separator of thousands, `-` for a minus sign and `$` for the rest. So none is taken for a part of the format's code.
 fn outline(literal: &str) -> String {
@@ -253,6 +275,21 @@ mod tests {
         }
         for format in ["0", "#,##0", r#""Fr."0"#, "0.00%", "#,##0.0,"] {
             assert!(!Look::of_format(format).shows("12.5"), "{format}");
+        }
+    }
+
+    #[test]
+    fn a_format_has_the_sign_that_it_shows() {
+        for (format, shown) in [
+            (r"#,##0.00\ [$€-407]", "€"),
+            (r#"_-"£"* #,##0.00_-"#, "£"),
+            ("$0.00", "$"),
+            (r"0.00\ \C\H\F", "CHF"),
+            ("[$kr-41D]0.00", "kr"),
+            (r"_-* #,##0.00\ _€_-", ""),
+            ("[$-409][RED]0.00", ""),
+        ] {
+            assert_eq!(Look::of_format(format).sign, Sign::in_text(shown), "{format}");
         }
     }
 

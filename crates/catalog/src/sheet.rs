@@ -10,6 +10,7 @@ use crate::Error;
 use crate::columns::{Cell, Reader};
 use crate::look::{Look, digits_of};
 use crate::mangled::{FAILED_FORMULA, MADE_A_DATE};
+use crate::signs::Sign;
 
 pub const SHOWN_OTHERWISE: &str = "is shown rounded, or as what may be another number, and so has two meanings: give the cell the format General";
 /// As in Excel.
@@ -23,7 +24,7 @@ pub struct Sheet(BTreeMap<u32, BTreeMap<u32, Content>>);
 enum Content {
     Text(String),
     Number(String),
-    Formatted(String),
+    Formatted(String, Option<Sign>),
     Percentage(String),
     /// What a merged cell shows in a row below its first.
     Shared(Box<Self>),
@@ -121,7 +122,7 @@ impl Content {
         match self {
             Self::Text(text) => Cell::Text(text),
             Self::Number(digits) => Cell::Number(digits),
-            Self::Formatted(digits) => Cell::Formatted(digits),
+            Self::Formatted(digits, sign) => Cell::Formatted(digits, sign.as_ref()),
             Self::Percentage(text) => Cell::Percentage(text),
             Self::Shared(content) => content.as_cell(),
             Self::Unusable(why) => Cell::Unusable(why),
@@ -131,7 +132,7 @@ impl Content {
     fn of(value: &Data, look: &Look) -> Option<Self> {
         let number = |digits: String| match (look.shows(&digits), look.is_plain) {
             (true, true) => Self::Number(digits),
-            (true, false) => Self::Formatted(digits),
+            (true, false) => Self::Formatted(digits, look.sign.clone()),
             (false, _) => look.percentage(&digits).map_or(Self::Unusable(SHOWN_OTHERWISE), Self::Percentage),
         };
         Some(match value {

@@ -87,11 +87,7 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
                 sheets_by_offset.insert(u32::from_le_bytes(*body.first_chunk()?) as usize, sheets.len());
                 sheets.push(Survey::default());
             }
-            FORMAT => {
-                // Its letters have one byte each, or two.
-                let letters = body.iter().skip(3).filter(|byte| **byte > 1).copied().map(char::from);
-                formats.insert(word(body, 0)?, Rc::new(Look::of_format(&String::from_iter(letters))));
-            }
+            FORMAT => _ = formats.insert(word(body, 0)?, Rc::new(Look::of_format(&format_code(body)))),
             STYLE => styles.push(word(body, 2)?),
             _ if kind == RUN || CELLS.contains(&kind) => {
                 let (sheet, row, first) = (sheets.get_mut(current)?, word(body, 0)?, word(body, 2)?);
@@ -111,6 +107,16 @@ fn survey_xls(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {
             _ => {}
         }
     }
+}
+
+/// The code in a record of a format. Its letters have one byte each, or two, and before Excel 97 no flag says which.
+fn format_code(body: &[u8]) -> String {
+    let (encoding, letters) = match body {
+        [_, _, _, 0 | 1, 1, letters @ ..] => (encoding_rs::UTF_16LE, letters),
+        [_, _, _, 0 | 1, 0, letters @ ..] | [_, _, _, letters @ ..] => (encoding_rs::WINDOWS_1252, letters),
+        _ => return String::new(),
+    };
+    encoding.decode_without_bom_handling(letters).0.into_owned()
 }
 
 fn survey_ods(file: &[u8], sheets: &mut Vec<Survey>) -> Option<()> {

@@ -8,6 +8,12 @@ fn read(file: impl AsRef<[u8]>) -> Result<Catalog, Error> {
     Catalog::read(file.as_ref(), &Options::default())
 }
 
+/// Those of a catalog with one scope, which has that currency and lists nothing.
+fn terms(catalog: &Catalog, currency: &str) -> Result<BTreeMap<String, seamline_tickets::Listing>, Error> {
+    let scope = *catalog.items.keys().next().unwrap();
+    catalog.terms_in(scope, currency.parse().ok(), &BTreeMap::new(), &mut signs::Signs::default())
+}
+
 fn supplies(catalog: Catalog) -> Vec<(String, Supply)> {
     let of_scope = |(scope, items): (Scope, BTreeMap<String, Listing>)| {
         items.into_iter().map(move |(item, listing)| (format!("{scope} {item}"), listing.supply.unwrap()))
@@ -285,7 +291,9 @@ fn a_workbook_of_any_kind_is_read_as_it_is_shown_or_refused() {
         let sheet = |name: &str| {
             Catalog::read(file, &Options { sheet: Some(name.into()), decimals: Some(2), encoding: None })
         };
-        assert_eq!(sheet("Merged").unwrap().items, meant.items);
+        let merged = sheet("Merged").unwrap();
+        assert!(merged.counts().eq(meant.counts()));
+        assert_eq!(terms(&merged, "").unwrap(), terms(&meant, "").unwrap());
         for (name, cause) in
             [("Zeros", "under item is the number 417"), ("Seats", "under seats is the number 101102103")]
         {
@@ -313,8 +321,9 @@ fn a_formula_that_was_never_calculated_is_refused() {
 fn two_cells_that_may_be_one_number_must_be_quoted() {
     let line = |columns: &str, cells: &str| {
         let options = Options { decimals: Some(2), ..Options::default() };
-        Catalog::read(format!("scope,item,{columns}\ntour,cap,{cells}\n").as_bytes(), &options)
-            .map(only_count)
+        let catalog =
+            Catalog::read(format!("scope,item,{columns}\ntour,cap,{cells}\n").as_bytes(), &options)?;
+        terms(&catalog, "").map(|_| only_count(catalog))
     };
     for (columns, cells, cause) in [
         ("stock,price,notes", "2,500,12", "the stock may be 2,500"),
@@ -333,11 +342,21 @@ fn two_cells_that_may_be_one_number_must_be_quoted() {
 }
 
 #[test]
+fn a_whole_price_before_a_tax_rate_has_no_decimal_comma_in_a_currency_with_no_decimals() {
+    let options = Options { decimals: Some(2), ..Options::default() };
+    let catalog = Catalog::read(b"scope,item,stock,price,tax_rate\ntour,cap,5,4500,10\n", &options).unwrap();
+    assert_eq!(terms(&catalog, "JPY").unwrap()["cap"].price, Some(seamline_tickets::Money(4500)));
+    assert!(terms(&catalog, "EUR").unwrap_err().to_string().contains("the price may be 4500,10"));
+}
+
+#[test]
 fn three_digits_after_a_mark_are_decimals_only_if_the_file_has_no_other_decimal_mark() {
     let is_read = |delimiter: &str, [one, other]: [&str; 2]| {
         let lines = format!("scope/item/stock/price\ntour/cap/1/\"{one}\"\ntour/mug/1/\"{other}\"");
         let options = Options { decimals: Some(3), ..Options::default() };
-        Catalog::read(lines.replace('/', delimiter).as_bytes(), &options).is_ok()
+        Catalog::read(lines.replace('/', delimiter).as_bytes(), &options)
+            .and_then(|it| terms(&it, ""))
+            .is_ok()
     };
     assert!(is_read(",", ["2.500", "1.250"]) && is_read(";", ["2,500", "1,250"]));
     assert!(!is_read(";", ["2.500", "1,250"]) && !is_read(";", ["2.5", "1,250"]));

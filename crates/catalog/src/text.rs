@@ -8,14 +8,14 @@ use crate::{Catalog, Error};
 /// The file's delimiter is the first of these with which it has a header.
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
-pub fn read(file: &[u8], encoding: Option<&str>, decimals: Option<u32>) -> Result<Catalog, Error> {
+pub fn read(file: &[u8], encoding: Option<&str>) -> Result<Catalog, Error> {
     let text = decode(file, encoding)?;
     let has_header = |&delimiter: &u8| {
         let first_records = csv_reader(&text, delimiter).into_records().take(HEADER_LINES_MAX as usize);
         first_records.flatten().any(|record| is_header(record.iter()))
     };
     let delimiter = DELIMITERS.into_iter().find(has_header).unwrap_or(b',');
-    let mut reader = Reader::new(Some(delimiter.into()), decimals);
+    let mut reader = Reader::new(Some(delimiter.into()));
     let (mut records, mut record) = (csv_reader(&text, delimiter), csv::StringRecord::new());
     // The csv crate's own line numbers leave out blank lines before a record.
     let (mut line, mut offset) = (1, 0);

@@ -19,7 +19,7 @@ pub fn is_workbook(file: &[u8]) -> bool {
 }
 
 /// Reads the chosen sheet, or else the one visible sheet that has a header.
-pub fn read(file: &[u8], chosen: Option<&str>, decimals: Option<u32>) -> Result<Catalog, Error> {
+pub fn read(file: &[u8], chosen: Option<&str>) -> Result<Catalog, Error> {
     let surveys = survey::all(file)?;
     let mut workbook = open_workbook_auto_from_rs(Cursor::new(file)).map_err(unreadable)?;
     if let Sheets::Xlsb(_) = workbook {
@@ -35,7 +35,7 @@ pub fn read(file: &[u8], chosen: Option<&str>, decimals: Option<u32>) -> Result<
     let mut outcomes = Vec::new();
     for sheet in sheets.iter().filter(is_wanted) {
         let cells = cells_of(&mut workbook, &sheet.name, file, &surveys).map_err(unreadable)?;
-        let mut reader = Reader::new(None, decimals);
+        let mut reader = Reader::new(None);
         let outcome = cells.read_into(&mut reader);
         outcomes.push((reader.has_header(), &sheet.name, outcome.and_then(|()| reader.finish())));
     }

@@ -324,7 +324,7 @@ pub struct Import {
     /// The sheet to read, if several have a catalog
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
-    /// How many decimal places the currency has, for prices that are not written with two: with 2, 45 is 4500 cents
+    /// How many decimal places the currency has, for prices that leave some out: with 2, 45 is 4500 cents
     #[arg(long, value_name = "N")]
     decimals: Option<u32>,
     /// The directory that `seamline init` or `seamline up` made

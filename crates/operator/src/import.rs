@@ -11,7 +11,7 @@ use futures::future::LocalBoxFuture;
 use seamline_api::commands::Reply;
 use seamline_api::failure::{Code, Failure};
 use seamline_api::request::Import;
-use seamline_catalog::{Catalog, Error, Options as ReadOptions};
+use seamline_catalog::{AllTerms, Catalog, Error, Options as ReadOptions};
 use seamline_core::rights::{Head, Item};
 use seamline_core::{Scope, codec};
 use seamline_device::{Device, SeatMap};
@@ -61,9 +61,11 @@ pub async fn run(
         // An import that fails may still have listed some prices.
         let noted =
             if *dry_run { Ok(()) } else { old_tills::note_currencies(&catalog, device, &directory).await };
-        outcome.and(noted)
+        outcome.and_then(|terms| noted.map(|()| terms))
     };
-    importer::run(&directory, "the import was stopped: run it again to finish it", reporter, import).await?;
+    let terms =
+        importer::run(&directory, "the import was stopped: run it again to finish it", reporter, import)
+            .await?;
     let (items, seats) = (catalog.item_count(), catalog.seat_count());
     if *dry_run {
         say!(reporter, "{items} items would be on sale, with {seats} seats. Nothing was created.");
@@ -71,7 +73,7 @@ pub async fn run(
             .counts()
             .for_each(|(scope, item, count)| say!(reporter, "{scope} {item}: a stock of {count}"));
         report_seat_maps(&catalog, reporter);
-        report_terms(&catalog, reporter);
+        report_terms(&terms, reporter);
     } else {
         say!(
             reporter,
@@ -85,7 +87,7 @@ pub async fn run(
 
 /// Whether importing a catalog is sure to change nothing, so that no restore can lose it. Terms are always written again.
 async fn is_in_place(catalog: &Catalog, device: &Device) -> bool {
-    if catalog.terms().next().is_some() {
+    if catalog.has_terms() {
         return false;
     }
     let counted = catalog.counts().map(|(scope, item, _)| (scope, item));
@@ -146,7 +148,12 @@ fn read(path: &Path, options: &ReadOptions) -> Result<Catalog> {
     read().with_context(|| format!("nothing was imported from {}", path.display()))
 }
 
-async fn create(catalog: &Catalog, device: &Device, dry_run: bool, reporter: &dyn Reporter) -> Result<()> {
+async fn create(
+    catalog: &Catalog,
+    device: &Device,
+    dry_run: bool,
+    reporter: &dyn Reporter,
+) -> Result<AllTerms> {
     let bar = progress::bar("{msg:8} {wide_bar} {percent:>3}%", Some(catalog.item_count() as u64), reporter);
     let bar = bar.with_message("checking");
     let show = |count| bar.set_position(count as u64);
@@ -155,10 +162,11 @@ async fn create(catalog: &Catalog, device: &Device, dry_run: bool, reporter: &dy
         bar.suspend(|| say!(reporter, "{scope} has no currency, and takes that of its prices: {currency}."));
     }
     if dry_run {
-        return Ok(());
+        return Ok(checked.terms);
     }
     bar.set_message("creating");
-    checked.create(show).await.context("the import was cut short: run it again to finish it")
+    checked.create(show).await.context("the import was cut short: run it again to finish it")?;
+    Ok(checked.terms)
 }
 
 fn report_seat_maps(catalog: &Catalog, reporter: &dyn Reporter) {
@@ -173,10 +181,14 @@ fn report_seat_maps(catalog: &Catalog, reporter: &dyn Reporter) {
     }
 }
 
-fn report_terms(catalog: &Catalog, reporter: &dyn Reporter) {
-    for (scope, items) in catalog.terms() {
+fn report_terms(all: &AllTerms, reporter: &dyn Reporter) {
+    for (scope, items) in all {
         for (item, terms) in items {
             let mut fields = json!(terms);
+            if let (Some(price), Some(_)) = (terms.price, terms.currency) {
+                fields["price"] = price.written_in(terms.currency).into();
+                fields["currency"].take();
+            }
             fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
             say!(reporter, "{scope} {item}: {fields}");
         }

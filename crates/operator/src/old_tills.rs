@@ -17,8 +17,7 @@ const NAMED_TILLS_MAX: usize = 10;
 
 /// It knows only of the tills that a running server has heard from. Servers bar any other when it calls.
 pub async fn check(catalog: &Catalog, device: &Device, directory: &ClusterDirectory<'_>) -> Result<()> {
-    let named = catalog.terms().flat_map(|(_, terms)| terms.into_values()).filter_map(|it| it.currency);
-    let mut currencies = BTreeSet::from_iter(named.map(String::from));
+    let mut currencies = BTreeSet::from_iter(catalog.currencies().map(String::from));
     if currencies.is_empty() || device.format()? < Format::V36 {
         return Ok(());
     }
@@ -46,7 +45,7 @@ pub async fn note_currencies(
     device: &Device,
     directory: &ClusterDirectory<'_>,
 ) -> Result<()> {
-    if catalog.terms().flat_map(|(_, terms)| terms.into_values()).all(|it| it.currency.is_none()) {
+    if catalog.currencies().next().is_none() {
         return Ok(());
     }
     let listed = device.fetch(device.root(), &[], &[CURRENCIES_PREFIX]).await?.entries;

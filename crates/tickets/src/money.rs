@@ -25,6 +25,17 @@ impl Money {
         Self(self.0.saturating_mul(i64::try_from(count).unwrap_or(i64::MAX)))
     }
 
+    /// As people write it, such as `45.00 GBP`. With no currency its decimals are unknown, so it is the bare number.
+    pub fn written_in(self, currency: Option<Currency>) -> String {
+        let Some(currency) = currency else { return self.0.to_string() };
+        let (decimals, digits) = (currency.decimals(), self.0.unsigned_abs());
+        let (sign, unit) = (if self.0 < 0 { "-" } else { "" }, 10_u64.pow(decimals));
+        match decimals as usize {
+            0 => format!("{sign}{digits} {currency}"),
+            width => format!("{sign}{}.{:0width$} {currency}", digits / unit, digits % unit),
+        }
+    }
+
     /// Whether one line may cost this, or pay it out.
     pub(crate) fn is_a_line_cost(self) -> bool {
         (-Self::LINE_MAX..=Self::LINE_MAX).contains(&self)
@@ -51,13 +62,10 @@ impl FromIterator<(Option<Currency>, Money)> for Amounts {
     }
 }
 
-/// As in `4500 EUR and 300 GBP`.
+/// As in `45.00 EUR and 300 JPY`.
 impl fmt::Display for Amounts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let each = self.0.iter().map(|(currency, Money(amount))| match currency {
-            Some(currency) => format!("{amount} {currency}"),
-            None => amount.to_string(),
-        });
+        let each = self.0.iter().map(|(currency, amount)| amount.written_in(*currency));
         formatter
             .write_str(&each.reduce(|all, next| format!("{all} and {next}")).unwrap_or_else(|| "0".into()))
     }
@@ -90,5 +98,17 @@ impl Sub for Money {
 impl Sum for Money {
     fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
         Self(amounts.map(|amount| amount.0).fold(0, i64::saturating_add))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_amount_is_written_with_the_decimals_of_its_currency() {
+        let amounts = [("", 7), ("GBP", -5), ("JPY", 4500), ("KWD", 4050)];
+        let amounts = Amounts::from_iter(amounts.map(|(code, amount)| (code.parse().ok(), Money(amount))));
+        assert_eq!(amounts.to_string(), "7 and -0.05 GBP and 4500 JPY and 4.050 KWD");
     }
 }

@@ -119,7 +119,8 @@ fn check_removal(operator: &Operator<'_>, entry: &Entry, is_loss_accepted: bool)
         say!(operator, "The row is part of the sale {sale}, whose other rows would stay.");
     }
     if let Some(Ok(payment)) = &payment {
-        say!(operator, "The row is a payment of {}, which would leave the takings.", payment.amount.0);
+        let amount = payment.amount.written_in(payment.breakdown.currency);
+        say!(operator, "The row is a payment of {amount}, which would leave the takings.");
     }
     let is_overgrown = row.hidden.is_some() && sale.is_none() && payment.is_none();
     ensure!(

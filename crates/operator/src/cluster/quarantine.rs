@@ -202,14 +202,14 @@ fn report(group: &Group, is_json: bool, reporter: &dyn Reporter) {
 }
 
 fn tell(deed: &Deed) -> Vec<String> {
+    let currency = deed.payments.first().and_then(|payment| payment.currency);
     let sold = |SoldLine { item, count, seats, cost }: &SoldLine| {
         let seats: String = seats.iter().map(|seat| format!(" {seat}")).collect();
-        format!("sells {count} of {item}{seats} for {}", cost.0)
+        format!("sells {count} of {item}{seats} for {}", cost.written_in(currency))
     };
     let paid = |PaymentLine { amount, currency, cashier, tender, .. }: &PaymentLine| {
-        let verb = if amount.0 < 0 { "pays out" } else { "takes" };
-        let currency = currency.map(|currency| format!(" {currency}")).unwrap_or_default();
-        format!("{verb} {}{currency}, cashier {cashier:?}, tender {tender:?}", amount.0.unsigned_abs())
+        let (verb, amount) = if amount.0 < 0 { ("pays out", -*amount) } else { ("takes", *amount) };
+        format!("{verb} {}, cashier {cashier:?}, tender {tender:?}", amount.written_in(*currency))
     };
     let mut lines: Vec<_> = deed.sales.iter().map(|sale| format!("{} {sale}", deed.kind)).collect();
     lines.extend(deed.lines.iter().map(sold));

@@ -49,8 +49,7 @@ impl Catalog {
         let of_prices = self.fetch_currency(scope).await?.or(Some(currency));
         check_format(&self.device)?;
         self.device.rehearse(|transaction| transaction.put_json(scope, CURRENCY_KEY, &currency))?;
-        let entries = self.device.fetch(scope, &[], &[super::CATALOG_PREFIX]).await?.entries;
-        let mut unsaid = Listing::read_all(&entries);
+        let mut unsaid = self.fetch_listings(scope).await?;
         unsaid.retain(|_, listing| listing.price.is_some() && listing.currency.is_none());
         unsaid.values_mut().for_each(|it| *it = Listing { currency: of_prices, ..Listing::default() });
         let add = self.currencies_to_add([currency].into()).await?;
@@ -97,7 +96,7 @@ impl Catalog {
         Ok(add)
     }
 
-    /// Gives the scope's currency to each new price of an item that has none.
+    /// Gives its currency to each new price that names none.
     pub(super) async fn name_currencies(
         &self,
         scope: Scope,
@@ -110,15 +109,32 @@ impl Catalog {
         let Some(currency) = self.fetch_currency(scope).await? else { return Ok(()) };
         let listed = self.fetch(scope, changes.keys()).await?;
         for (item, change) in changes.iter_mut().filter(|(_, change)| is_unsaid(change)) {
-            let own = listed.get(&*seamline_core::spelling::composed(item)).and_then(|it| it.currency);
-            change.currency = own.or(Some(currency));
+            let listing = listed.get(&*seamline_core::spelling::composed(item)).cloned().unwrap_or_default();
+            change.currency = listing.currency_of_next_price(item, Some(currency))?;
         }
         Ok(())
     }
 
-    async fn fetch_currency(&self, scope: Scope) -> Result<Option<Currency>, Error> {
+    /// Like [`Self::currency`], but always from a server.
+    pub async fn fetch_currency(&self, scope: Scope) -> Result<Option<Currency>, Error> {
         let entries = self.device.fetch(scope, &[CURRENCY_KEY], &[]).await?.entries;
         Ok(entries.first().and_then(|entry| entry.json().ok()?))
+    }
+}
+
+impl Listing {
+    /// The currency of a new price that names none. It fails if the listing's and the scope's differ, since either may be meant.
+    pub fn currency_of_next_price(
+        &self,
+        item: &str,
+        of_scope: Option<Currency>,
+    ) -> Result<Option<Currency>, PaymentError> {
+        match (self.currency, of_scope) {
+            (Some(listed), Some(scope)) if listed != scope => {
+                Err(PaymentError::WhichCurrency { item: item.to_owned(), listed, scope })
+            }
+            _ => Ok(self.currency.or(of_scope)),
+        }
     }
 }
 

@@ -82,8 +82,13 @@ impl Catalog {
         self.arrival().await;
         match self.device.read_latest(|view| held(view, scope, CATALOG_PREFIX)).await? {
             Some(listings) => Ok(listings),
-            None => Ok(Listing::read_all(&self.device.fetch(scope, &[], &[CATALOG_PREFIX]).await?.entries)),
+            None => self.fetch_listings(scope).await,
         }
+    }
+
+    /// Like [`Self::listings`], but always from a server.
+    pub async fn fetch_listings(&self, scope: Scope) -> Result<BTreeMap<String, Listing>, Error> {
+        Ok(Listing::read_all(&self.device.fetch(scope, &[], &[CATALOG_PREFIX]).await?.entries))
     }
 
     /// Changes the fields that `change` has, and leaves the rest. The item must have stock, or be listed as unlimited.

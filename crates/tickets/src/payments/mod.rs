@@ -73,6 +73,10 @@ pub enum PaymentError {
     )]
     OtherCurrency { item: String, listed: Currency, sale: Currency },
     #[error(
+        "{item:?} is listed in {listed}, and its scope sells in {scope}: name the `currency` of its new price"
+    )]
+    WhichCurrency { item: String, listed: Currency, scope: Currency },
+    #[error(
         "this device's role may not give {item:?} a discount or another tax rate: ask an operator to add \
          \"{scope}:$any-price/{item}\" to the role's `sell`"
     )]
