@@ -1,8 +1,11 @@
 """Caveats that apply under default settings. Their verdicts: journal/decisions/caveats-under-defaults.md."""
 
+from pathlib import Path
+
 from pytest import mark
 
 from cases.rig import BEER, CONTROL, Cluster, expect, line, sync
+from cases.rig.processes import Ran
 
 ONE_STALL = '[role.stall]\nread = ["@home:order/fri/main/", "*:catalog/"]\nwrite = ["@home:"]\nsell = ["@home:"]\n'
 
@@ -47,3 +50,20 @@ def test_a_refund_is_in_the_takings_of_one_day_which_is_the_sales_unless_it_name
     sync(desk)
     totals = [desk.ask("takings", day=day, **whose)["total"] for whose in ({}, {"site": "north"}) for day in ("fri", "sat")]
     expect(totals == [700, -700] * 2, f"the till's and the site's takings are {totals}")
+
+
+@mark.fixed("W10")
+def test_a_new_counted_item_is_imported_only_if_something_says_whether_it_admits() -> None:
+    cluster = Cluster()
+    office = cluster.office()
+
+    def load(lines: str, *options: str) -> Ran:
+        Path("catalog.csv").write_text(f"scope,item,stock,price,admits,days\nnorth,beer,unlimited,5.00,,\n{lines}", encoding="utf-8")
+        return cluster.command("import", "catalog.csv", *options)
+
+    worked, said = load("north,pass,100,60.00,,\n")
+    expect(not worked and "line 3" in said and "`admits`" in said, f"a pass that has no code is on sale: {said}")
+    expect(office.sync().ask("catalog")["items"] == [], "a file that was refused has listed something")
+    load("north,pass,100,60.00,yes,\nnorth,friday,100,30.00,,fri\nnorth,cap,5,9.00,no,\n").must()
+    load("north,mug,5,7.00,,\n", "--goods").must()
+    load("north,pass,100,65.00,,\nnorth,mug,5,8.00,,\n").must()

@@ -26,7 +26,7 @@ def import_workbook(cluster, rows, formats=None, merged=None):
     with zipfile.ZipFile("rounded.xlsx") as rounded, zipfile.ZipFile("catalog.xlsx", "w") as exact:
         for part in rounded.namelist():
             exact.writestr(part, rounded.read(part).replace(b"<v>3.3</v>", f"<f>3*1.1</f><v>{3 * 1.1}</v>".encode()))
-    return cluster.command("import", "catalog.xlsx", "--decimals", 2)
+    return cluster.load_file("catalog.xlsx", "--decimals", 2)
 
 
 @mark.fixed("outside-1")

@@ -91,7 +91,7 @@ def import_price(price, number_format, kind):
     book.save("catalog.xlsx")
     profile = f"-env:UserInstallation={Path('profile').resolve().as_uri()}"
     run("soffice", profile, "--headless", "--convert-to", kind, "--outdir", "saved", "catalog.xlsx").must()
-    return cluster.command("import", f"saved/catalog.{kind}", "--decimals", 2)
+    return cluster.load_file(f"saved/catalog.{kind}", "--decimals", 2)
 
 
 @mark.fixed("second-4")

@@ -217,7 +217,7 @@ def test_an_item_that_is_merged_beside_two_lines_of_remarks_is_still_read():
     for column in "ABC":
         book.active.merge_cells(f"{column}2:{column}3")
     book.save("catalog.xlsx")
-    expect(*cluster.command("import", "catalog.xlsx"))
+    expect(*cluster.load_file("catalog.xlsx"))
 
 
 @mark.fixed("sheets-14")

@@ -29,7 +29,7 @@ def test_a_price_that_its_cell_shows_as_another_number_is_refused(kind):
     profile = f"-env:UserInstallation={Path('profile').resolve().as_uri()}"
     run("soffice", profile, "--headless", "--convert-to", kind, "--outdir", "saved", "catalog.xlsx").must()
     for number, cell in enumerate(true + untrue):
-        imported = cluster.command("import", f"saved/catalog.{kind}", "--sheet", f"s{number}", "--decimals", 2)
+        imported = cluster.load_file(f"saved/catalog.{kind}", "--sheet", f"s{number}", "--decimals", 2)
         expect(imported.worked == (cell in true), f"of {cell} it says {imported.said}")
 
 

@@ -25,7 +25,7 @@ pub async fn shop() -> (Cluster, Staff, Staff) {
 
 pub async fn import(cluster: &Cluster, text: &str) {
     fs::write(cluster.path("catalog.csv"), text).unwrap();
-    output_of(&mut cluster.command("import", "catalog.csv --cluster .")).await;
+    output_of(&mut cluster.command("import", "catalog.csv --goods --cluster .")).await;
 }
 
 pub fn sell(id: &str, lines: Value) -> Value {

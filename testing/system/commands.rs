@@ -140,7 +140,7 @@ async fn a_catalog_is_imported_whole_or_not_at_all() {
     let import = |last_line: &str| {
         fs::write(cluster.path("catalog.csv"), format!("scope,item,stock,seats\n{good}{last_line}\n"))
             .unwrap();
-        cluster.command("import", "catalog.csv --cluster .")
+        cluster.command("import", "catalog.csv --goods --cluster .")
     };
     for bad in ["tour,cap,some,", "tour,shirt,11,", "east,cap,1,", "tour,a cap,1,", "tour,box,,A A"] {
         assert_fails(&mut import(bad), "line 5002").await;

@@ -32,7 +32,7 @@ async fn a_name_that_was_ever_unlimited_gets_no_stock() {
         assert_eq!(office.error(create(scope, "caf\u{e9}")).await, "rejected");
         let path = cluster.path("stocked.csv");
         fs::write(&path, format!("scope,item,stock,price\n{scope},caf\u{e9},2,1.00\n")).unwrap();
-        assert_eq!(office.error(json!({ "op": "import", "path": path })).await, "bad_request");
+        assert_eq!(office.error(json!({ "op": "import", "path": path, "goods": true })).await, "bad_request");
         office.ask(list_unlimited(scope, "caf\u{e9}")).await;
     }
 }

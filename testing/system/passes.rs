@@ -170,7 +170,7 @@ async fn a_bad_line_at_the_end_of_a_long_catalog_creates_nothing_in_any_scope() 
     let path = cluster.path("catalog.csv");
     let import = |lines: &str| {
         fs::write(&path, format!("scope,item,stock,seats\n{lines}")).unwrap();
-        json!({ "op": "import", "path": path })
+        json!({ "op": "import", "path": path, "goods": true })
     };
     office.ask(import("south,zebra,5,\ntour,zebra,5,\n")).await;
     let good = String::from_iter(

@@ -133,7 +133,7 @@ async fn operators_changes_are_named_only_if_the_backup_lacks_them() {
     let import = async |item: &str| {
         fs::write(cluster.path(&format!("{item}.csv")), format!("scope,item,stock\nnorth,{item},5\n"))
             .unwrap();
-        output_of(&mut cluster.command("import", &format!("{item}.csv --cluster ."))).await;
+        output_of(&mut cluster.command("import", &format!("{item}.csv --goods --cluster ."))).await;
     };
     import("kept").await;
     cluster.order("remove-row north kept").await;

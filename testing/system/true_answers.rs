@@ -164,7 +164,7 @@ async fn a_catalog_can_be_imported_again_after_a_restock() {
     let mut office = Staff::join(&cluster, "office", north()).await;
     let import = |lines: &str| {
         fs::write(cluster.path("catalog.csv"), format!("scope,item,stock,seats\n{lines}")).unwrap();
-        cluster.command("import", "catalog.csv --cluster .")
+        cluster.command("import", "catalog.csv --goods --cluster .")
     };
     let first = "north,mug,10,\nnorth,hall,,1A 1B|2A\n";
     output_of(&mut import(first)).await;

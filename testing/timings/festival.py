@@ -61,7 +61,7 @@ class Festival:
         catalog = self.folder / "catalog.csv"
         catalog.write_text("scope,item,stock\n" + "".join(f"tour,idle-{number},5000\n" for number in range(idle_items)))
         began = time.monotonic()
-        peak = self.command("import", catalog)
+        peak = self.command("import", catalog, "--goods")
         print(f"| cli: import | {1000 * (time.monotonic() - began):.0f} | | {peak} |", flush=True)
         self.trade(items, LOAD_PER_S, sales // LOAD_PER_S).wait()
 

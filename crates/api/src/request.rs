@@ -282,6 +282,7 @@ pub struct Import {
     pub sheet: Option<String>,
     #[serde(default, deserialize_with = "number")]
     pub decimals: Option<u32>,
+    pub goods: Option<bool>,
 }
 
 #[derive(Deserialize)]

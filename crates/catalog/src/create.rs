@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::currencies::only_currency;
 use crate::signs::Signs;
-use crate::{Catalog, Error, Listing};
+use crate::{Catalog, Error, Listing, kinds};
 
 /// How long a seam may give no answer before the import is left for the operator to run again.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
@@ -69,6 +69,9 @@ impl Catalog {
             all_terms.insert(scope, terms);
         }
         self.send(device, true, progress).await?;
+        for (&scope, items) in self.items.iter().filter(|_| !self.options.goods) {
+            kinds::check(device, scope, items).await?;
+        }
         Ok(Checked { catalog: self, device, terms: all_terms, new_currencies })
     }
 

@@ -20,7 +20,7 @@ impl Catalog {
         let (mut all, unlisted) = (BTreeMap::new(), Terms::default());
         for (item, listing) in self.items[&scope].iter().filter(|(_, it)| it.has_terms()) {
             let listed = listed.get(item).unwrap_or(&unlisted);
-            let terms = listing.priced(item, listed, of_scope, self.decimals, signs);
+            let terms = listing.priced(item, listed, of_scope, self.options.decimals, signs);
             all.insert(item.clone(), terms.map_err(|reason| Error::Line { line: listing.line, reason })?);
         }
         Ok(all)

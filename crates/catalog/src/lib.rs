@@ -12,6 +12,7 @@ mod count;
 mod create;
 mod currencies;
 mod days;
+mod kinds;
 mod look;
 mod mangled;
 mod price;
@@ -37,8 +38,7 @@ use seamline_tickets::Currency;
 pub struct Catalog {
     items: BTreeMap<Scope, BTreeMap<String, Listing>>,
     notes: Vec<String>,
-    /// As in [`Options`].
-    decimals: Option<u32>,
+    options: Options,
 }
 
 #[derive(Debug, PartialEq)]
@@ -66,6 +66,8 @@ pub struct Options {
     pub sheet: Option<String>,
     /// How many decimal places the currency has. Without it, each price must be written with all of them.
     pub decimals: Option<u32>,
+    /// Whether new counted items are goods unless their lines say otherwise. Without it, each line must say.
+    pub goods: bool,
 }
 
 /// Why a catalog was not read, or its items not created.
@@ -89,7 +91,7 @@ impl Catalog {
         } else {
             text::read(file, options.encoding.as_deref())?
         };
-        Ok(Self { decimals: options.decimals, ..catalog })
+        Ok(Self { options: options.clone(), ..catalog })
     }
 
     /// How many items it has.

@@ -289,7 +289,10 @@ fn a_workbook_of_any_kind_is_read_as_it_is_shown_or_refused() {
         read("scope,item,stock,price,days\nnorth,101,5000,60.00,fri\nnorth,child,40,3.30,fri\n").unwrap();
     for file in files {
         let sheet = |name: &str| {
-            Catalog::read(file, &Options { sheet: Some(name.into()), decimals: Some(2), encoding: None })
+            Catalog::read(
+                file,
+                &Options { sheet: Some(name.into()), decimals: Some(2), ..Options::default() },
+            )
         };
         let merged = sheet("Merged").unwrap();
         assert!(merged.counts().eq(meant.counts()));

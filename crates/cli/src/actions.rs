@@ -327,14 +327,20 @@ pub struct Import {
     /// How many decimal places the currency has, for prices that leave some out: with 2, 45 is 4500 cents
     #[arg(long, value_name = "N")]
     decimals: Option<u32>,
+    /// New counted items are goods, and get no code, unless their lines say `admits` or `days`
+    #[arg(long)]
+    goods: bool,
     /// The directory that `seamline init` or `seamline up` made
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
     cluster: PathBuf,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn import(Import { file, dry_run, encoding, sheet, decimals, cluster }: Import) -> Result<()> {
-    import::run(&import::Options { file, dry_run, encoding, sheet, decimals, cluster }, &Terminal).await
+pub async fn import(
+    Import { file, dry_run, encoding, sheet, decimals, goods, cluster }: Import,
+) -> Result<()> {
+    import::run(&import::Options { file, dry_run, encoding, sheet, decimals, goods, cluster }, &Terminal)
+        .await
 }
 
 fn field(text: &str) -> Result<(String, String), &'static str> {

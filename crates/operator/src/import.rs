@@ -36,18 +36,22 @@ pub struct Options {
     pub sheet: Option<String>,
     /// How many decimal places the currency has.
     pub decimals: Option<u32>,
+    /// New counted items are goods unless their lines say otherwise.
+    pub goods: bool,
     /// The cluster's directory.
     pub cluster: PathBuf,
 }
 
 /// Imports a catalog.
 pub async fn run(
-    Options { file, dry_run, encoding, sheet, decimals, cluster }: &Options,
+    Options { file, dry_run, encoding, sheet, decimals, goods, cluster }: &Options,
     reporter: &dyn Reporter,
 ) -> Result<()> {
     let started = Instant::now();
-    let catalog =
-        read(file, &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals })?;
+    let catalog = read(
+        file,
+        &ReadOptions { encoding: encoding.clone(), sheet: sheet.clone(), decimals: *decimals, goods: *goods },
+    )?;
     let (directory, command) = (ClusterDirectory(cluster), format!("seamline import {}", file.display()));
     let import = async |device: &Device| {
         let creation = create(&catalog, device, *dry_run, reporter);
@@ -121,7 +125,7 @@ async fn is_in_place(catalog: &Catalog, device: &Device) -> bool {
 /// Carries out the `import` request of `seamline device`.
 pub fn answer<'a>(
     device: &'a Device,
-    Import { path, dry_run, encoding, sheet, decimals }: Import,
+    Import { path, dry_run, encoding, sheet, decimals, goods }: Import,
     reporter: &'a dyn Reporter,
 ) -> LocalBoxFuture<'a, Reply> {
     let failure = |error: anyhow::Error| {
@@ -132,7 +136,8 @@ pub fn answer<'a>(
         Failure::new(code, format!("{error:#}"))
     };
     async move {
-        let reading = spawn_blocking(move || read(&path, &ReadOptions { encoding, sheet, decimals })).await;
+        let options = ReadOptions { encoding, sheet, decimals, goods: goods == Some(true) };
+        let reading = spawn_blocking(move || read(&path, &options)).await;
         let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))?.map_err(failure)?;
         let dry_run = dry_run == Some(true);
         create(&catalog, device, dry_run, reporter).await.map_err(failure)?;

@@ -41,7 +41,7 @@ class Run:
     def open(self):
         catalog = self.given.folder / "catalog.csv"
         catalog.write_text(f"scope,item,stock\n{SITE},pass,1000000\n")
-        self.cluster.command("import", catalog)
+        self.cluster.command("import", catalog, "--goods")
         for client in self.clients:
             client.start()
         together([(client.wait_until_open,) for client in self.clients])

@@ -176,7 +176,12 @@ class Cluster:
 
     def load(self, catalog: str, *options: object) -> Ran:
         Path("catalog.csv").write_text(catalog, encoding="utf-8")
-        return self.command("import", "catalog.csv", *options)
+        return self.load_file("catalog.csv", *options)
+
+    def load_file(self, file: str, *options: object) -> Ran:
+        """Counted items that do not say otherwise are goods, as they are for the releases that lack that option."""
+        goods = ["--goods"] if "--goods" in run(self.binary, "import", "--help").said else []
+        return self.command("import", file, *goods, *options)
 
     def export(self, book: str = "orders", archive: str = "") -> list[Json]:
         path = Path(f"export-{next(self.serial)}.jsonl")

@@ -63,8 +63,12 @@ impl Cluster {
     pub fn import(&self, catalog: &str) -> Result<()> {
         let mut file = tempfile::NamedTempFile::new()?;
         std::io::Write::write_all(&mut file, catalog.as_bytes())?;
-        self.output(&["import".as_ref(), file.path().as_ref(), "--cluster".as_ref(), self.directory.as_ref()])
-            .map(drop)
+        let mut words: Vec<&OsStr> =
+            vec!["import".as_ref(), file.path().as_ref(), "--cluster".as_ref(), self.directory.as_ref()];
+        if self.output(&["import", "--help"].map(OsStr::new))?.contains("--goods") {
+            words.push("--goods".as_ref());
+        }
+        self.output(&words).map(drop)
     }
 
     /// The key with which the servers fingerprint groups.
