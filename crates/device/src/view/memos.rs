@@ -8,7 +8,7 @@ use crate::storage::{Storage, Table, WriteBatch};
 const STEP_MEMOS: usize = 1024;
 /// What follows `till/` in the names of a till's memos. Any new memo of the library begins with `$`, so that it takes no
 /// name from apps.
-const TILL_KINDS: [&str; 13] = [
+const TILL_KINDS: [&str; 14] = [
     "changed",
     "corrected",
     "erased",
@@ -20,6 +20,7 @@ const TILL_KINDS: [&str; 13] = [
     "receipt",
     "recovered",
     "repeat",
+    "reprinted",
     "reserved",
     "stocked",
 ];
