@@ -196,6 +196,16 @@ pub(crate) fn an_emptied_server_joins_in_the_middle_of_the_chains() -> Verdict {
         world.replace_disk(emptied, Default::default(), Duration::ZERO);
         trade_everywhere(&mut world, ms(10_000))?;
         Rule::Progress.require(world.hosts[&emptied].is_whole(world.now), || "it stays behind".into())?;
+        // Few floors fall where a chain's head could have gone from every log, so it joins again at many.
+        for _ in 0..8 {
+            world.replace_disk(emptied, Default::default(), Duration::ZERO);
+            let deadline = world.now + ms(10_000);
+            trade_everywhere(&mut world, ms(3300))?;
+            while !world.hosts[&emptied].is_whole(world.now) {
+                Rule::Progress.require(world.now < deadline, || "it stays behind".into())?;
+                trade_everywhere(&mut world, ms(300))?;
+            }
+        }
         require_nothing_lost(&mut world)?;
     }
     Ok(())
