@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use seamline_cluster::{FOUNDING_VERSION, Tuning};
+use seamline_cluster::{ClusterMap, FOUNDING_VERSION, Tuning};
 use seamline_control::genesis;
 use seamline_core::{FingerprintKey, Format, Incarnation, Scope, ServerId, ServerInfo, Topology};
 use seamline_store::storage::{Database, STATE_FOLDER, SortedRun, ingest};
@@ -73,7 +73,7 @@ impl<'a> Past<'a> {
             let mut site = Site::new(self, index, scratch.path());
             site.sell_from_afar(&mut shared, &lots.far)?;
             let scope = self.scope_of(Owner::Site(index));
-            if servers.keys().any(|&server| self.topology.is_keeper(id_of(server), scope)) {
+            if servers.keys().any(|&server| self.kept_by(server).contains(&scope)) {
                 sites.push((site, lots.near, shared.branch(scope)));
             }
         }
@@ -98,9 +98,14 @@ impl<'a> Past<'a> {
         Ok(sold)
     }
 
+    fn kept_by(&self, server: ServerIndex) -> Vec<Scope> {
+        ClusterMap::seed(self.topology.clone()).kept_by(id_of(server))
+    }
+
     fn equip(&self, server: ServerIndex, data: &Path, written: &BTreeMap<Scope, Written>) -> Result<()> {
         let path = data.join(STATE_FOLDER);
-        let hosted = || written.iter().filter(|&(&scope, _)| self.topology.is_keeper(id_of(server), scope));
+        let kept = self.kept_by(server);
+        let hosted = || written.iter().filter(|(scope, _)| kept.contains(scope));
         let digests = ingest(&path, hosted().flat_map(|(_, written)| &written.runs))?;
         let database = Database::open_at(&path, Format::LATEST)?;
         let sync = database.syncer();
