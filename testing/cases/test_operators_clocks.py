@@ -12,7 +12,7 @@ def date(days: int) -> str:
     return (datetime.datetime.now(datetime.UTC) + datetime.timedelta(days)).date().isoformat()
 
 
-@mark.bug("pager-8")
+@mark.fixed("pager-8")
 def test_an_archive_takes_no_ticket_for_a_day_that_is_to_come_although_the_operators_clock_is_ahead() -> None:
     cluster = Cluster()
     desk, gate = cluster.device("supervisor", "desk"), cluster.device("gate")

@@ -63,6 +63,9 @@ pub struct Status {
     /// from format 36 on, and while the server serves.
     #[serde(default, with = "json_only")]
     pub backed_up_unix_s: Option<u64>,
+    /// Its wall clock, in seconds since 1970. Only an answer to an operator has it.
+    #[serde(default, with = "json_only")]
+    pub clock_unix_s: Option<u64>,
 }
 
 impl Status {
@@ -91,6 +94,7 @@ impl Status {
             counters: Counters::default(),
             formats: Formats { current: format, latest: Format::LATEST, outdated_sessions: 0 },
             backed_up_unix_s: None,
+            clock_unix_s: None,
         }
     }
 }

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use seamline_console::Console;
 use seamline_device::{Device, Entry, Error, Proxy, Role, Scope, Transaction};
 use seamline_tickets::archive::{
     Archive, Remover, Stage, Standing, is_ending, keep_endings, keep_witnesses, marker_of,
@@ -62,9 +63,17 @@ pub async fn run(
     Options { file, site, day, past, cluster, proxy }: Options,
     reporter: &dyn Reporter,
 ) -> Result<()> {
-    let is_past = |day: &Name| past.contains(day) || has_ended(day, SystemTime::now());
-    ensure!(is_past(&day), "nothing says that {day} is past. If it is, add --past {day}");
+    let check_past = |is_past| {
+        ensure!(is_past, "nothing says that {day} is past. If it is, add --past {day}");
+        Ok(())
+    };
+    check_past(past.contains(&day) || has_ended(&day, SystemTime::now()))?;
     let directory = ClusterDirectory(&cluster);
+    // Nothing undoes an archive, so no one clock may end a day.
+    let console = Console::new(directory.dialer(proxy.clone())?, directory.topology()?);
+    let now = console.clock().await?.into_iter().fold(SystemTime::now(), Ord::min);
+    let is_past = |day: &Name| past.contains(day) || has_ended(day, now);
+    check_past(is_past(&day))?;
     let cluster = directory.signer(seamline_link::Power::Run)?.cluster_name();
     let token = errand::token(&directory, "archiver", site, Role::Operator)?;
     let work = async |device: &Device| {
