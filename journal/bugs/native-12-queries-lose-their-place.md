@@ -6,6 +6,6 @@
 
 **Cause.** No call followed a query, and `status` followed no sale.
 
-**Fix.** `status` follows all earlier calls. A later commit, refund or other change waits for a query, for up to 1.25 s, as it would for a question to a server. A sale or a scan never does, since promise 170 forbids that, so a query may still show a later one. So may a query whose tables take longer than that to build.
+**Fix.** `status` follows all earlier calls. A later commit, or change to one sale, waits for a query for up to 1.25 s. That is not counted as asking a server, or a refund behind a slow query would skip its own question. A sale or a scan never waits, since promise 170 forbids that, and nor does a call that all sales follow, such as `unwatch` or a refund with edits. So a query may still show a later one of those. So may a query whose tables take longer than that to build.
 
 **Tests.** `native-12` in `test_sql_guards.py`.

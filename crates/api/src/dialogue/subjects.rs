@@ -85,21 +85,10 @@ impl Dialogue {
     }
 }
 
-/// All that changes what a query would find, but for what a customer stands waiting for: a sale or a scan.
+/// All that changes rows, but for what a customer stands waiting for: a sale or a scan.
 fn follows_queries(op: &Op) -> bool {
     matches!(
         op,
-        Op::Commit(_)
-            | Op::Refund(_)
-            | Op::Void(_)
-            | Op::Correct(_)
-            | Op::Transfer(_)
-            | Op::Erase(_)
-            | Op::Abandon { .. }
-            | Op::Unwatch { .. }
-            | Op::ForgetDay { .. }
-            | Op::DeclareTable(_)
-            | Op::DeclareBooks(_)
-            | Op::DropTable { .. }
+        Op::Commit(_) | Op::Refund(_) | Op::Void(_) | Op::Correct(_) | Op::Transfer(_) | Op::Erase(_)
     )
 }

@@ -133,9 +133,14 @@ pub(crate) async fn asking<T>(turn_time: Duration, question: impl Future<Output 
     }
 }
 
-/// Runs a query, and keeps the call's turn unless that is slow, as while its tables are built.
+/// Runs a query, and keeps the call's turn unless that is slow, as while its tables are built. It takes nothing from the time
+/// in which later calls may ask a server.
 pub async fn querying<T>(query: impl Future<Output = T>) -> T {
-    asking(ASKING_TIME, query).await
+    let mut query = pin!(query);
+    match before_acting(timeout(ASKING_TIME, &mut query)).await {
+        Ok(answer) => answer,
+        Err(_) => query.await,
+    }
 }
 
 /// Like [`asking`], but it gives up the question, and not the turn.

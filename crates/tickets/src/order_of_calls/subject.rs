@@ -80,9 +80,10 @@ impl Subject {
         Self { needs: needs.into_iter().collect(), ..self }
     }
 
-    /// It changes what a query would find, and can wait for one. A sale or a scan never does.
+    /// It changes what a query would find, and can wait for one. A sale or a scan never does, nor a call that every
+    /// sale would then wait for.
     pub fn following_queries(self) -> Self {
-        Self { follows_queries: true, ..self }
+        Self { follows_queries: !matches!(self.kind, Kind::Everything), ..self }
     }
 
     const fn of(kind: Kind) -> Self {

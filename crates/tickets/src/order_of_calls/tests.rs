@@ -120,3 +120,14 @@ async fn the_questions_of_all_earlier_calls_share_one_allowance() {
         assert_eq!(asked.get(), bursts);
     }
 }
+
+#[test]
+fn a_query_is_followed_by_a_change_and_by_nothing_that_every_sale_follows() {
+    let name: crate::SaleName = "north/fri/bar/1".parse().unwrap();
+    let follows = |later: Subject| later.follows(&Subject::QUERY, true);
+    assert!(
+        follows(Subject::sale(&name).following_queries()) && follows(Subject::APP_ROWS.following_queries())
+    );
+    let passing = [Subject::selling(&name), Subject::QUERY, Subject::EVERYTHING.following_queries()];
+    assert!(!passing.into_iter().any(follows));
+}
