@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use seamline_core::Shape;
@@ -145,22 +145,17 @@ fn ask_apart(
         sender.send(rows).ok();
     };
     let builder = thread::Builder::new().name("query".into()).stack_size(Reader::stack_bytes_for(query));
-    builder.spawn(ask).map_err(|_| TablesError::Stopped)?;
-    // A browser has run it by now, and cannot wait.
-    if let Ok(rows) = answer.try_recv() {
-        return rows;
-    }
-    let mut was_told = false;
+    let (asker, mut is_last_wait) = (builder.spawn(ask).map_err(|_| TablesError::Stopped)?, false);
     loop {
-        match answer.recv_timeout(STOPPING_TIME) {
-            Ok(rows) => return rows,
-            Err(RecvTimeoutError::Timeout) if !was_told => was_told = must_stop(),
-            Err(_) => {
-                // It would keep the log from being emptied, and so keep erased text.
-                tables.discard(readers);
-                return Err(TablesError::Stopped);
-            }
+        if let Some(rows) = thread::receive(&answer, STOPPING_TIME) {
+            return rows;
         }
+        if is_last_wait {
+            // It would keep the log from being emptied, and so keep erased text.
+            tables.discard(readers);
+            return Err(TablesError::Stopped);
+        }
+        is_last_wait = must_stop() || asker.is_finished();
     }
 }
 
