@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import CONTROL, NEW, OLD, Cluster, eventually, expect, line, result, until
+from cases.rig import CONTROL, NEW, OLD, Cluster, expect, line, result, until
 
 
 @mark.fixed("census-2", race=True)

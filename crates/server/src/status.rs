@@ -63,7 +63,7 @@ pub struct Status {
     /// from format 36 on, and while the server serves.
     #[serde(default, with = "json_only")]
     pub backed_up_unix_s: Option<u64>,
-    /// Its wall clock, in seconds since 1970. Only an answer to an operator has it.
+    /// Its wall clock, in seconds since 1970. The shell fills it in.
     #[serde(default, with = "json_only")]
     pub clock_unix_s: Option<u64>,
 }
