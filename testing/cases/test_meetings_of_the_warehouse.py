@@ -27,7 +27,7 @@ def expect_takings(postgres: Postgres, desk: Device, total: int, tips: int) -> N
 
 
 def sales_in(postgres: Postgres) -> list[str]:
-    return sorted(id for [id] in postgres.rows("SELECT split_part(split_part(sale, '/', 4), '~', 1) FROM seamline.orders"))
+    return sorted(id for [id] in postgres.rows("SELECT split_part(split_part(sale, '/', 4), '~', 1) FROM seamline.orders WHERE NOT lost"))
 
 
 def catch_up(postgres: Postgres, gateway: Gateway, desk: Device) -> None:

@@ -20,8 +20,8 @@ TAKINGS = """
     HAVING sum(total) <> 0 OR sum(tips) <> 0"""
 
 
-def feed(cluster, site="north"):
-    return Gateway(cluster.address(200 + next(cluster.serial)), cluster.token(f"{site}-feed", "follower", site), NEW, f"{site}-feed")
+def feed(cluster, site="north", name="feed"):
+    return Gateway(cluster.address(200 + next(cluster.serial)), cluster.token(f"{site}-{name}", "follower", site), NEW, f"{site}-{name}")
 
 
 def events(gateway, query):
@@ -149,7 +149,7 @@ def test_postgresql_matches_the_takings_through_kills_an_erasure_and_an_archive(
     assert matches(postgres, desks)
 
 
-def test_a_reset_takes_away_the_sales_that_a_restore_lost():
+def test_a_reset_marks_the_sales_that_a_restore_lost():
     cluster = Cluster()
     postgres, desk = Postgres(cluster.network.host), cluster.device("supervisor")
     desk.sell("kept", BEER)
@@ -167,7 +167,8 @@ def test_a_reset_takes_away_the_sales_that_a_restore_lost():
     cluster.accept_losses("supervisor", "north-feed")
     run(*words(postgres, feed(cluster)), "--once").must()
     assert postgres.rows("SELECT sum(total) FROM seamline.takings") == [[500]]
-    assert postgres.rows("SELECT (SELECT count(*) FROM seamline.orders) AS orders, count(*) FROM seamline.lines") == [[1, 1]]
+    for table in ("orders", "lines", "payments"):
+        assert postgres.rows(f"SELECT sale LIKE '%/lost~%' AS is_it, lost FROM seamline.{table} ORDER BY 1") == [[False, False], [True, True]]
 
 
 def test_mistakes_end_the_follower_with_their_reason():

@@ -11,7 +11,7 @@ from cases.test_warehouse import feed, follow
 from pytest import mark
 
 
-@mark.bug("field-13")
+@mark.fixed("field-13")
 @mark.needs("namespaces")
 def test_the_warehouse_resumes_after_a_power_cut_of_its_database_during_a_step() -> None:
     cluster = Cluster()

@@ -15,7 +15,7 @@ pub struct Arguments {
     /// A site's gateway, and the file of its bearer tokens. Give one for each site
     #[arg(long, value_name = "URL=FILE", required = true, value_parser = gateway)]
     gateway: Vec<(String, PathBuf)>,
-    /// End once the tables have all that the gateways had, or at the first failure
+    /// End once the tables have all that had a receipt, or at the first failure
     #[arg(long)]
     once: bool,
 }

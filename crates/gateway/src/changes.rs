@@ -5,7 +5,6 @@
 //!
 //! An event is made from a snapshot, so however long that takes, it holds up neither the recorder nor another stream.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +17,8 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
 use futures::stream::try_unfold;
 use rusqlite::Connection;
-use seamline_api::show;
-use seamline_device::{Device, Entry, LiveQuery, Part, Shape};
-use seamline_tickets::archive::{day_of_sales, marker_of_day};
-use seamline_tickets::{Books, Parts, Roster, SaleName, Sample};
+use seamline_device::{Device, LiveQuery, Part, Shape};
+use seamline_tickets::Roster;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::{Mutex, OwnedMutexGuard, RwLock, mpsc, oneshot, watch};
@@ -29,9 +26,11 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::Gateway;
+use super::events::{Lists, Subject, read};
 use super::feed::Feed;
+use super::followed::Followed;
 use super::problem::Problem;
-use super::snapshot::{Page, Progress, Snapshot};
+use super::snapshot::{Progress, Snapshot};
 
 const STREAMS_MAX: usize = 32;
 /// A new stream that is further behind than so many rows waits for its turn, as one that takes a reset does.
@@ -45,9 +44,6 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Enrolments cannot be watched. A namesake that makes a payment is known from that at once.
 const ROSTER_INTERVAL: Duration = Duration::from_secs(30);
 
-/// An event's lists by their fields, with each thing as JSON.
-type Lists = BTreeMap<&'static str, Vec<String>>;
-
 /// Asks the recorder to say when the feed has all that the view does now.
 type CatchUp = mpsc::Sender<oneshot::Sender<()>>;
 
@@ -55,7 +51,7 @@ type CatchUp = mpsc::Sender<oneshot::Sender<()>>;
 pub struct Changes {
     feed: Arc<SharedFeed>,
     recorded: watch::Receiver<()>,
-    followed: Arc<[Shape]>,
+    followed: Followed,
     catch_up: CatchUp,
     /// Each stream holds one.
     readers: Vec<Arc<Mutex<Connection>>>,
@@ -89,18 +85,10 @@ pub struct StreamQuery {
     pages: bool,
 }
 
-#[derive(Default, Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Subject {
-    #[default]
-    Sales,
-    Rows,
-}
-
 struct Follower {
     feed: Arc<SharedFeed>,
     recorded: watch::Receiver<()>,
-    followed: Arc<[Shape]>,
+    followed: Followed,
     catch_up: CatchUp,
     subject: Subject,
     is_paged: bool,
@@ -113,7 +101,8 @@ impl Changes {
     /// Returns once the feed has all that the view does.
     pub async fn open(device: &Device, path: &Path, shapes: Vec<Shape>) -> Result<(Self, Recorder)> {
         let advice = || format!("cannot use {}. Deleting it only makes streams start over", path.display());
-        let feed = Feed::open(path, device.home()).with_context(advice)?;
+        let followed = Followed { site: device.home(), shapes: shapes.as_slice().into() };
+        let feed = Feed::open(path, followed.clone()).with_context(advice)?;
         let readers = (0..STREAMS_MAX).map(|_| Ok(Arc::new(Mutex::new(feed.reader()?))));
         let readers = readers.collect::<Result<_>>().with_context(advice)?;
         let feed = Arc::new(SharedFeed {
@@ -122,7 +111,7 @@ impl Changes {
             feed: feed.into(),
         });
         let (sender, recorded) = watch::channel(());
-        let (followed, query) = (shapes.as_slice().into(), device.live(shapes)?);
+        let query = device.live(shapes)?;
         let (catch_up, catch_ups) = mpsc::channel(STREAMS_MAX);
         let mut recorder =
             Recorder { device: device.clone(), query, feed: Arc::clone(&feed), recorded: sender, catch_ups };
@@ -224,7 +213,7 @@ pub async fn stream(
     let follower = Follower {
         feed: Arc::clone(feed),
         recorded: recorded.clone(),
-        followed: Arc::clone(followed),
+        followed: followed.clone(),
         catch_up: catch_up.clone(),
         subject,
         is_paged: pages,
@@ -320,153 +309,5 @@ impl SharedFeed {
         let _turn = self.long_turn.lock().await;
         let _alone = self.snapshots.write().await;
         self.with(Feed::purge).await
-    }
-}
-
-/// Whether a follower's next page begins a reset, and what has changed in it. Each thing is turned into text at once,
-/// since a tree of JSON takes ten times the memory.
-fn read(
-    feed: &Snapshot<'_>,
-    followed: &[Shape],
-    subject: Subject,
-    progress: &mut Progress,
-    bytes_max: usize,
-) -> Result<(bool, Lists)> {
-    let Page { reset, entries, missed, .. } = feed.page(progress, bytes_max)?;
-    let mut lists = match subject {
-        Subject::Rows => {
-            [("rows", entries.iter().map(|entry| show::row(entry).to_string()).collect())].into()
-        }
-        Subject::Sales => whole_sales(feed, followed, &entries)?,
-    };
-    let markers = entries.iter().filter(|entry| entry.key.starts_with("order/") && !entry.is_removed());
-    for (_, day) in markers.filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
-        lists.entry("archived").or_default().push(serde_json::to_string(&day)?);
-    }
-    // A marker that is still followed goes only with a restore.
-    let is_followed = |entry: &&Entry| followed.iter().any(|shape| shape.covers(entry.scope, &entry.key));
-    let removed = entries.iter().filter(|entry| entry.key.starts_with("order/") && entry.is_removed());
-    for (_, day) in removed.filter(is_followed).filter_map(|entry| day_of_sales(entry.scope, &entry.key)) {
-        lists.entry("unarchived").or_default().push(serde_json::to_string(&day)?);
-    }
-    for day in missed {
-        lists.entry("missed").or_default().push(serde_json::to_string(&day)?);
-    }
-    Ok((reset, lists))
-}
-
-/// Leaves out other sites' sales, of which this site has only the entry on its gate list, and those of days
-/// that are no longer followed. A sale that has lost all its rows, to a restore from a backup, is shown with no parts.
-/// What comes for an archived sale is listed apart, or it would take that sale's place in a client's copy.
-fn whole_sales(feed: &Snapshot<'_>, followed: &[Shape], changed: &[Entry]) -> Result<Lists> {
-    let own_sale = |entry: &Entry| Books::sale_of(entry).filter(|sale| sale.site == entry.scope);
-    let is_followed = |sale: &SaleName| {
-        let orders = Sample::sale(sale).orders();
-        followed.iter().any(|shape| shape.covers(orders.scope, &orders.prefix))
-    };
-    let (mut sales, mut lists) = (Vec::new(), Lists::new());
-    // A scan on another day's list can come before its sale. That sale has no parts either, but is not lost.
-    let removed = changed.iter().filter(|entry| entry.is_removed());
-    let removed_keys = BTreeSet::from_iter(removed.clone().map(|entry| &entry.key));
-    let mut lost = BTreeSet::from_iter(removed.filter_map(own_sale).filter(is_followed));
-    let changed = BTreeSet::from_iter(changed.iter().filter_map(own_sale).filter(is_followed));
-    // A loose note changes all the sales of its name.
-    for name in BTreeSet::from_iter(changed.iter().map(SaleName::unstamped)) {
-        let sample = Sample::sale(&name);
-        let books =
-            sample.all_books().iter().map(|book| feed.scan(&book.prefix)).collect::<Result<Vec<_>>>()?;
-        let found = Parts::read_all(&sample, &books.concat());
-        for mut parts in
-            found.into_iter().filter(|parts| changed.contains(&parts.sale) || changed.contains(&name))
-        {
-            let Parts { sale, order, stock, ledger, gate } = &parts;
-            if *sale == name && matches!((order, stock, ledger, gate), (Some(Err(_)), None, None, None)) {
-                // A note that is ahead of its sale comes with that, under its whole name.
-                continue;
-            }
-            lost.remove(&parts.sale);
-            lost.remove(&name);
-            if let Some(account) = &mut parts.ledger {
-                feed.roster.name_tills(name.site, account);
-            }
-            let is_archived =
-                !matches!(parts.order, Some(Ok(_))) && feed.row(&marker_of_day(&name).prefix)?.is_written();
-            let list = if is_archived { lists.entry("after_archive").or_default() } else { &mut sales };
-            list.push(show::parts(parts).to_string());
-        }
-    }
-    let gone = |sale| Parts { sale, order: None, stock: None, ledger: None, gate: None };
-    for sale in lost {
-        // The feed has no own row of an archived sale. Only what came after the archive is gone of that one.
-        let has_lost_own_row = removed_keys.contains(&Sample::sale(&sale).orders().prefix);
-        if has_lost_own_row || !feed.row(&marker_of_day(&sale).prefix)?.is_written() {
-            sales.push(show::parts(gone(sale)).to_string());
-        }
-    }
-    lists.insert("sales", sales);
-    Ok(lists)
-}
-
-#[cfg(test)]
-mod tests {
-    use seamline_device::{Changes, Row};
-    use serde_json::Value;
-
-    use super::*;
-
-    #[test]
-    fn a_scan_on_another_day_that_comes_before_its_sale_is_no_loss() {
-        let (directory, site) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
-        let mut feed = Feed::open(&directory.path().join("feed"), site).unwrap();
-        feed.record(&Changes { reset: true, entries: Vec::new() }).unwrap();
-        let before = feed.position();
-        let key = "gate/sat/north/fri/bar/1~aaaaaa0bbbbbb/scan/s~cccccc0dddddd".to_owned();
-        let scan = Entry { scope: site, key, row: Row { count: 1, ..Row::default() } };
-        feed.record(&Changes { reset: false, entries: vec![scan] }).unwrap();
-
-        let (.., sales) = read(
-            &feed.snapshot(&mut feed.reader().unwrap()).unwrap(),
-            &Books { site, day: None }.all(),
-            Subject::Sales,
-            &mut Progress::after(Some(before)),
-            usize::MAX,
-        )
-        .unwrap();
-        assert_eq!(sales["sales"], [""; 0]);
-    }
-
-    #[test]
-    fn a_sale_that_is_lost_is_taken_back_and_one_that_is_no_longer_followed_is_not() {
-        let (directory, site) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
-        let mut feed = Feed::open(&directory.path().join("feed"), site).unwrap();
-        let head = |sale: &str| {
-            let shape = Sample::sale(&sale.parse().unwrap()).orders();
-            Entry { scope: site, key: shape.prefix, row: Row { count: 1, ..Row::default() } }
-        };
-        feed.record(&Changes {
-            reset: true,
-            entries: vec![head("north/fri/bar/1~aaaaaa0bbbbbb"), head("north/sat/bar/2~aaaaaa1bbbbbb")],
-        })
-        .unwrap();
-        let before = feed.position();
-        feed.record(&Changes { reset: true, entries: Vec::new() }).unwrap();
-
-        let followed = Vec::from_iter(Books { site, day: Some("sat".parse().unwrap()) }.all());
-        let (.., sales) = read(
-            &feed.snapshot(&mut feed.reader().unwrap()).unwrap(),
-            &followed,
-            Subject::Sales,
-            &mut Progress::after(Some(before)),
-            usize::MAX,
-        )
-        .unwrap();
-        let sales: Vec<Value> =
-            sales["sales"].iter().map(|sale| serde_json::from_str(sale).unwrap()).collect();
-        assert_eq!(
-            sales,
-            [
-                json!({ "sale": "north/sat/bar/2~aaaaaa1bbbbbb", "order": null, "stock": null, "ledger": null, "gate": null })
-            ]
-        );
     }
 }

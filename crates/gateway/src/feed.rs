@@ -4,7 +4,8 @@
 //! the rows with numbers above any N are all that differs between state N and now, and hold every group whole.
 //! A removed row is kept, empty, which is why a position never gets too old. But one that goes as its day's
 //! [marker](seamline_tickets::archive) rises was archived, and is forgotten. The latest number among those stays with the
-//! marker, so a follower that is further back is told that it has missed some of that day.
+//! marker, so a follower that is further back is told that it has missed some of that day. A day that is no longer
+//! followed keeps its latest number likewise.
 //!
 //! A position also names the run of the gateway that issued it, and each run's last number is kept. A copy of this
 //! file from a backup will use numbers again, but it lacks that run or that much of it, and so knows not to resume.
@@ -22,13 +23,14 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Transaction, params};
 use seamline_core::codec;
 use seamline_device::{Changes, Row, Scope};
 use seamline_tickets::archive::{Stage, Standing, day_of_sales, marker_for};
 use seamline_tickets::{Books, Roster, may_be_erased};
 
 use super::delivery::{Delivery, Spool};
+use super::followed::Followed;
 use super::snapshot::{self, Snapshot};
 
 const SCHEMA: &str = "
@@ -41,11 +43,19 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, last_number INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS forgotten (marker TEXT PRIMARY KEY, number INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS home (scope TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS unfollowed (day TEXT PRIMARY KEY, number INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS lost_payments (key TEXT PRIMARY KEY, row BLOB NOT NULL);
     -- SQLite has no checksums, but its check compares each table with its indexes.
     CREATE INDEX IF NOT EXISTS tills_again ON tills (tag, name);
+    CREATE INDEX IF NOT EXISTS unfollowed_again ON unfollowed (number);
     CREATE INDEX IF NOT EXISTS forgotten_again ON forgotten (number);";
 const NOTE_FORGOTTEN: &str = "
     INSERT INTO forgotten VALUES (?1, ?2) ON CONFLICT DO UPDATE SET number = max(number, ?2)";
+const NOTE_UNFOLLOWED: &str = "
+    INSERT INTO unfollowed SELECT ?3, number FROM rows WHERE key = ?1 AND row != ?2
+    ON CONFLICT DO UPDATE SET number = max(number, excluded.number)";
+const NOTE_LOST_PAYMENT: &str =
+    "REPLACE INTO lost_payments SELECT key, row FROM rows WHERE key = ?1 AND row != ?2";
 const PUT_ROW: &str = "
     INSERT INTO rows VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row = ?2, number = ?3 WHERE row != ?2";
 const EMPTY_ROW: &str = "UPDATE rows SET row = ?2, number = ?3 WHERE key = ?1 AND row != ?2";
@@ -57,6 +67,7 @@ pub struct Feed {
     database: Connection,
     path: PathBuf,
     scope: Scope,
+    followed: Followed,
     position: Position,
     roster: Arc<Roster>,
     /// Whether the files may have erased details, until SQLite's log has been copied and emptied.
@@ -74,7 +85,8 @@ impl Feed {
     /// Begins a run. It has no position to give out until it has recorded something.
     ///
     /// A file that is damaged, or is of another site, is replaced. Its followers then get a reset.
-    pub fn open(path: &Path, scope: Scope) -> Result<Self> {
+    pub fn open(path: &Path, followed: Followed) -> Result<Self> {
+        let scope = followed.site;
         let path = &std::path::absolute(path)?;
         Spool::remove_beside(path)?;
         if let Some(flaw) = flaw_of(path, scope)? {
@@ -98,6 +110,7 @@ impl Feed {
             database,
             path: path.clone(),
             scope,
+            followed,
             position: Position { run: rand::random(), number },
             roster: roster.into(),
             is_purge_due: false,
@@ -164,6 +177,9 @@ impl Feed {
                     *last_number = i64::max(*last_number, number);
                 }
                 return Ok(0);
+            }
+            if row.is_empty() {
+                note_removal(&transaction, &self.followed, key)?;
             }
             // Word may come again that an archived row is gone, as when a late erasure touches it.
             let statement = if row.is_empty() { EMPTY_ROW } else { PUT_ROW };
@@ -286,6 +302,17 @@ impl FromStr for Position {
     }
 }
 
+/// Keeps what a follower must be told of a row that is about to be emptied, and that no archive has taken.
+fn note_removal(transaction: &Transaction<'_>, followed: &Followed, key: &str) -> rusqlite::Result<()> {
+    let (Some(day), empty) = (Books::day_of(key), codec::encode(&Row::default())) else { return Ok(()) };
+    if !followed.has_day(&day) {
+        transaction.prepare_cached(NOTE_UNFOLLOWED)?.execute(params![key, &empty[..], day.as_str()])?;
+    } else if (Books { site: followed.site, day: None }).ledger().covers(followed.site, key) {
+        transaction.prepare_cached(NOTE_LOST_PAYMENT)?.execute(params![key, &empty[..]])?;
+    }
+    Ok(())
+}
+
 fn connect(path: &Path) -> rusqlite::Result<Connection> {
     make_private(path);
     let database = Connection::open(path)?;
@@ -342,7 +369,7 @@ mod tests {
     use crate::snapshot::{Page, Progress};
 
     fn open(path: &Path) -> Feed {
-        Feed::open(path, "north".parse().unwrap()).unwrap()
+        Feed::open(path, Followed::books("north", None)).unwrap()
     }
 
     /// Counters, of which those at zero are removed.

@@ -91,6 +91,10 @@ impl Monitoring {
         self.api.set((gateway, api)).ok();
     }
 
+    fn only_reads(&self) -> bool {
+        self.api.get().is_some_and(|(gateway, _)| gateway.only_reads)
+    }
+
     fn running(&self) -> Result<Status, (StatusCode, String)> {
         match self.device.status() {
             Ok(status) if status.waiting_for != Some(WaitingFor::Reopening) => Ok(status),
@@ -138,6 +142,12 @@ async fn readiness(State(monitoring): State<Arc<Monitoring>>) -> Verdict {
         Status { barred: Some(bar), .. } => Err(unavailable(bar)),
         Status { server: None, .. } => Err(unavailable("it has no server")),
         _ if !monitoring.api.initialized() => Err(unavailable("it is catching up")),
+        // One that sells waits for a receipt, a cut or an order's rows all the time.
+        Status { waiting_for: Some(cause), .. }
+            if cause == WaitingFor::Recovery || monitoring.only_reads() =>
+        {
+            Err(unavailable(format!("it is waiting for {cause}")))
+        }
         _ => Ok("ok\n"),
     }
 }

@@ -13,10 +13,11 @@ use axum::response::Response;
 use axum::routing::{MethodRouter, get, on};
 use axum::{Json, Router};
 use futures::future::BoxFuture;
+use seamline_api::commands::within;
 use seamline_api::failure::{Code, Failure};
 use seamline_api::request::{Edit, Item, Items, KeyedUnits, Refund, Sell};
 use seamline_api::{numbers, show};
-use seamline_device::{Need, Read, Refusal, Scope, StockChange};
+use seamline_device::{Need, Read, Refusal, Scope, StockChange, Whose};
 use seamline_server::shell::http;
 use seamline_tickets::{Name, SaleName};
 use serde::Deserialize;
@@ -36,6 +37,7 @@ const SMALL_BODY_BYTES_MAX: usize = 4 << 10;
 pub(super) const BODY_TIME: Duration = Duration::from_secs(10);
 /// For the receipt without which a customer's codes would end with this gateway's id.
 const RECORDING_TIME: Duration = Duration::from_secs(10);
+const CATCH_UP_TIME: Duration = Duration::from_secs(45);
 const WAIT_MS_MAX: u32 = 20_000;
 
 type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
@@ -89,6 +91,11 @@ struct RowsQuery {
     scope: Option<Scope>,
     prefix: Option<String>,
     after: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct StatusQuery {
+    catch_up: Option<bool>,
 }
 
 fn routes() -> Vec<Route> {
@@ -323,7 +330,19 @@ async fn shortages(State(gateway): State<Arc<Gateway>>) -> Answer {
     Ok(Json(gateway.commands.shortages()?))
 }
 
-async fn status(State(gateway): State<Arc<Gateway>>) -> Answer {
+/// A device that merely lags behind its server is waiting for nothing, so only asking can show that it has everything.
+async fn status(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<StatusQuery>, QueryRejection>,
+) -> Answer {
+    if query?.0.catch_up == Some(true) {
+        let device = &gateway.commands.device;
+        let catching_up = async {
+            device.hear_all_receipts(Whose::Anyone).await?;
+            device.catch_up().await
+        };
+        within(CATCH_UP_TIME, catching_up).await?;
+    }
     let days = (!gateway.days.is_empty()).then_some(&gateway.days);
     let own =
         json!({ "home": gateway.commands.device.home(), "days": days, "only_reads": gateway.only_reads });

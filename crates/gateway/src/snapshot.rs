@@ -43,6 +43,8 @@ pub struct Page {
     pub entries: Vec<Entry>,
     /// The days of the site that were archived with changes which the follower may not have had.
     pub missed: BTreeSet<Name>,
+    /// The days that ceased to be followed with changes which the follower had not had.
+    pub unsent: Vec<Name>,
 }
 
 impl Progress {
@@ -94,7 +96,10 @@ impl<'a> Snapshot<'a> {
         let mut page = Page { is_whole: true, ..Page::default() };
         let mut last_sent = match (last_sent, after) {
             (Some(last_sent), _) => last_sent,
-            (None, Some(after)) if self.has_been_at(after)? => (after.number, i64::MAX),
+            (None, Some(after)) if self.has_been_at(after)? => {
+                page.unsent = self.unfollowed_ahead_of(after)?;
+                (after.number, i64::MAX)
+            }
             (None, _) => {
                 page.reset = true;
                 reset_at = Some(self.position.number);
@@ -142,6 +147,19 @@ impl<'a> Snapshot<'a> {
     fn had_all_of_day(&self, marker: &str, position: Position) -> Result<bool> {
         let query = "SELECT 1 FROM forgotten WHERE marker = ?1 AND number <= ?2";
         Ok(self.database.prepare_cached(query)?.exists(params![marker, position.number])?)
+    }
+
+    fn unfollowed_ahead_of(&self, position: Position) -> Result<Vec<Name>> {
+        let mut query = self.database.prepare_cached("SELECT day FROM unfollowed WHERE number > ?1")?;
+        query.query_and_then([position.number], |found| Ok(found.get_ref(0)?.as_str()?.parse()?))?.collect()
+    }
+
+    /// A removed row of the ledger, as it last was.
+    pub fn lost_payment(&self, key: &str) -> Result<Option<Entry>> {
+        let mut query = self.database.prepare_cached("SELECT row FROM lost_payments WHERE key = ?1")?;
+        let row: Option<Vec<u8>> = query.query_row([key], |found| found.get(0)).optional()?;
+        let row = row.map(|row| codec::decode(&row)).transpose()?;
+        Ok(row.map(|row| Entry { scope: self.scope, key: key.to_owned(), row }))
     }
 
     /// The rows that there are now under a prefix.

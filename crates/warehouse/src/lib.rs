@@ -3,6 +3,8 @@
 //! Each site has a gateway, and a connection to PostgreSQL. A *step* takes that gateway's pages up to one that is whole, and
 //! commits them with that page's token. So the tables always show one state of each site, and the token says which.
 
+mod database;
+mod schema;
 mod stream;
 mod tables;
 
@@ -11,15 +13,18 @@ use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use rustls::{ClientConfig, RootCertStore};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use self::stream::Gateway;
-use self::tables::Tables;
+use self::database::Database;
+use self::stream::{Gateway, Page, Pages, Source};
+use self::tables::{LEASE_TIME, Place, Step, Tables, Taken};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a quiet site renews its lease, and looks whether the tables are still where it left them.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What to follow, and where to keep it.
 pub struct Options {
@@ -37,8 +42,7 @@ pub struct Options {
 struct Mistake(String);
 
 struct Follower {
-    postgres: tokio_postgres::Config,
-    tls: ClientConfig,
+    database: Database,
     is_once: bool,
     /// The gateway that each site was found at.
     sites: Mutex<BTreeMap<String, usize>>,
@@ -46,23 +50,19 @@ struct Follower {
 
 /// Follows until it is dropped, and outlasts any outage. Only a start needs PostgreSQL to answer.
 pub async fn run(Options { postgres, gateways, is_once }: Options) -> Result<()> {
-    // The library has no names for the stricter modes, but every certificate is checked in full.
-    let postgres = postgres
-        .replace("sslmode=verify-full", "sslmode=require")
-        .replace("sslmode=verify-ca", "sslmode=require");
-    // The error could repeat the password.
-    let postgres = postgres.parse().ok().context("give --postgres as postgresql://USER@HOST/DATABASE, and an authority by SSL_CERT_FILE in place of sslrootcert")?;
-    let follower = Follower { postgres, tls: tls(), is_once, sites: Mutex::default() };
-    let gateways = gateways.iter().map(|(url, tokens)| Gateway::new(url, tokens, follower.tls.clone()));
+    let tls = tls();
+    let follower =
+        Follower { database: Database::new(&postgres, tls.clone())?, is_once, sites: Mutex::default() };
+    let gateways = gateways.iter().map(|(url, tokens)| Gateway::new(url, tokens, tls.clone()));
     let gateways = gateways.collect::<Result<Vec<_>>>()?;
-    Tables::connect(&follower.postgres, &follower.tls).await?.create().await?;
+    Tables::open(&follower.database).await?;
     let following = gateways.iter().enumerate().map(|(number, gateway)| follower.persist(number, gateway));
     try_join_all(following).await.map(drop)
 }
 
 impl Follower {
     async fn persist(&self, number: usize, gateway: &Gateway) -> Result<()> {
-        let mut last_error = String::new();
+        let (mut last_error, began_at) = (String::new(), Instant::now());
         loop {
             let outcome = self.follow(number, gateway, &mut last_error).await;
             match outcome.with_context(|| format!("cannot follow {}", gateway.url())) {
@@ -73,12 +73,16 @@ impl Follower {
                         last_error = error;
                     }
                 }
+                // That follower may have just ended.
+                Err(error) if error.is::<Taken>() && began_at.elapsed() < 2 * LEASE_TIME => {}
+                Ok(()) if !self.is_once => {}
                 outcome => return outcome,
             }
             sleep(RETRY_INTERVAL).await;
         }
     }
 
+    /// Ends once a single run has caught up, or else when the tables are no longer where this left them.
     async fn follow(&self, number: usize, gateway: &Gateway, last_error: &mut String) -> Result<()> {
         let source = gateway.source().await?;
         let site = &source.home;
@@ -87,26 +91,58 @@ impl Follower {
         if first != number {
             bail!(Mistake(format!("another --gateway serves {site} too: give one for each site")));
         }
-        let mut tables = Tables::connect(&self.postgres, &self.tls).await?;
-        ensure!(tables.try_to_lock(site).await?, "another follower has {site}");
-        let mut token = tables.token(site).await?;
-        let mut pages = gateway.pages_after(token.as_deref()).await?;
+        if self.is_once {
+            gateway.catch_up().await?;
+        }
+        let mut tables = Tables::open(&self.database).await?;
         loop {
-            let mut page = pages.next().await?;
-            let mut step = tables.begin(&source, token.is_none()).await?;
-            token = loop {
-                if let Some(token) = step.add(page).await? {
-                    step.commit(&token).await?;
-                    break Some(token);
-                }
-                page = pages.next().await?;
-            };
+            // With the lock taken first, no other copy can keep overtaking this one.
+            let step = tables.begin(&source).await?;
+            let mut pages = gateway.pages_after(&source, step.place.as_ref().map(|it| &*it.token)).await?;
+            let mut place = finish(step, pages.next().await?, &mut pages).await?;
             last_error.clear();
-            if self.is_once {
-                return Ok(());
+            while !place.is_reread_due {
+                if self.is_once {
+                    return Ok(());
+                }
+                let page = timeout(CHECK_INTERVAL, pages.next()).await.ok().transpose()?;
+                let step = tables.begin(&source).await?;
+                if step.place.as_ref().is_none_or(|found| found.token != place.token) {
+                    return Ok(());
+                }
+                match page {
+                    Some(page) => place = finish(step, page, &mut pages).await?,
+                    None => step.commit_nothing().await?,
+                }
             }
+            drop(pages);
+            reread(&mut tables, gateway, &source).await?;
         }
     }
+}
+
+/// Adds pages up to one that is whole, and returns its token.
+async fn fill(step: &mut Step<'_>, mut page: Page, pages: &mut Pages) -> Result<String> {
+    loop {
+        if let Some(token) = step.add(page).await? {
+            return Ok(token);
+        }
+        page = pages.next().await?;
+    }
+}
+
+async fn finish(mut step: Step<'_>, first: Page, pages: &mut Pages) -> Result<Place> {
+    let token = fill(&mut step, first, pages).await?;
+    step.commit(token).await
+}
+
+/// Takes a reset, but keeps the earlier token. Only a stream from that can tell of a day that is archived meanwhile.
+async fn reread(tables: &mut Tables, gateway: &Gateway, source: &Source) -> Result<()> {
+    let mut step = tables.begin(source).await?;
+    let mut pages = gateway.pages_after(source, None).await?;
+    let token = fill(&mut step, pages.next().await?, &mut pages).await?;
+    let token = step.place.as_ref().map_or(token, |place| place.token.clone());
+    step.commit(token).await.map(drop)
 }
 
 /// Trusts the system's authorities, or those that `SSL_CERT_FILE` has.

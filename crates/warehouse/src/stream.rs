@@ -31,6 +31,8 @@ pub struct Gateway {
 #[derive(Deserialize)]
 pub struct Source {
     pub home: String,
+    /// Tells it from any other gateway of that site.
+    pub holder: String,
     /// None for every day.
     pub days: Option<Vec<String>>,
     /// What keeps it from being level with the servers.
@@ -46,6 +48,9 @@ pub struct Page {
     pub token: Option<String>,
     pub reset: bool,
     pub sales: Vec<Value>,
+    pub copies: Vec<Value>,
+    #[serde(default)]
+    pub lost_payments: Vec<Value>,
     #[serde(default)]
     pub after_archive: Vec<Value>,
     #[serde(default)]
@@ -75,9 +80,7 @@ impl Gateway {
     pub async fn source(&self) -> Result<Source> {
         let deadline = Instant::now() + LEVELLING_TIME;
         loop {
-            let status = self.get("/v1/status", &[]).await?.bytes().await?;
-            let source: Source =
-                serde_json::from_slice(&status).context("it does not name its site: upgrade that gateway")?;
+            let source = self.status(&[]).await?;
             match (&source.barred, &source.waiting_for) {
                 (Some(bar), _) => bail!("its device is barred: {bar}"),
                 (None, Some(cause)) => ensure!(Instant::now() < deadline, "it is waiting for {cause}"),
@@ -87,11 +90,24 @@ impl Gateway {
         }
     }
 
-    pub async fn pages_after(&self, token: Option<&str>) -> Result<Pages> {
+    /// Fails unless the gateway soon has all that had a receipt when this was called.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.status(&[("catch_up", "true")]).await.map(drop).context("it has not caught up with the servers")
+    }
+
+    pub async fn pages_after(&self, source: &Source, token: Option<&str>) -> Result<Pages> {
         let query =
             Vec::from_iter([("pages", "true")].into_iter().chain(token.map(|token| ("after", token))));
         let bytes = self.get("/v1/changes", &query).await?.bytes_stream().map_err(io::Error::other);
+        // A reset of fewer days would pass for the loss of the others.
+        let Source { holder, days, .. } = self.status(&[]).await?;
+        ensure!(holder == source.holder && days == source.days, "it has just been changed");
         Ok(Pages(bytes.boxed().into_async_read().lines().boxed()))
+    }
+
+    async fn status(&self, query: &[(&str, &str)]) -> Result<Source> {
+        let status = self.get("/v1/status", query).await?.bytes().await?;
+        serde_json::from_slice(&status).context("it does not name its site: upgrade that gateway")
     }
 
     async fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Response> {
@@ -100,7 +116,12 @@ impl Gateway {
         if response.status() == StatusCode::UNAUTHORIZED {
             bail!(Mistake(format!("it does not take the last token in {}", self.tokens.display())));
         }
-        Ok(response.error_for_status()?)
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let problem: Value = serde_json::from_slice(&response.bytes().await?).unwrap_or_default();
+        bail!("it answers {status}: {}", problem["error"]["message"].as_str().unwrap_or("see its log"))
     }
 
     /// Read for each request, so that a token can be changed while this runs.
@@ -114,11 +135,13 @@ impl Gateway {
 }
 
 impl Pages {
+    /// Nothing is lost if this is dropped while it waits.
     pub async fn next(&mut self) -> Result<Page> {
         loop {
             let line = self.0.try_next().await?.context("its stream has ended")?;
             if let Some(data) = line.strip_prefix("data:") {
-                return Ok(serde_json::from_str(data)?);
+                return serde_json::from_str(data)
+                    .context("its stream lacks something: upgrade that gateway");
             }
         }
     }

@@ -1,16 +1,15 @@
-"""What may stand around a warehouse's database: a pooler, and a machine of its own."""
+"""What may stand around a warehouse's database: a pooler, a standby, and a machine of its own."""
 
-import contextlib
-import select
+import copy
 import shutil
-import socket
+import signal
 import subprocess
-import threading
 from pathlib import Path
 
 from cases.rig import Refused, run, spawn, until
 from cases.rig.postgres import Postgres
 from cases.rig.processes import CLEANUP
+from cases.rig.verdict import give_up
 from cases.rig.wifi import Machine
 
 
@@ -27,79 +26,45 @@ def execute(postgres: Postgres, *statements: str) -> None:
 
 
 class Pooler:
-    """A pooler in front of a database. In the mode `transaction` a client has a connection only for one transaction.
-
-    It is PgBouncer where that is installed, and otherwise a stand-in that also lends the connection that came back last.
-    """
+    """PgBouncer in front of a database. In the mode `transaction` a client has a connection only for one transaction."""
 
     def __init__(self, postgres: Postgres, mode: str) -> None:
-        self.host, self.mode = postgres.host, mode
-        self.url = f"postgresql://case@{self.host}:6432/postgres"
-        self.idle: list[socket.socket] = []
-        if shutil.which("pgbouncer"):
-            Path("users").write_text('"case" ""\n')
-            settings = f"listen_addr={self.host}\nunix_socket_dir=\nauth_type=trust\nauth_file=users\npool_mode={mode}\n"
-            Path("pooler.ini").write_text(f"[databases]\npostgres=host={self.host}\n[pgbouncer]\n{settings}")
-            with open("pooler.log", "w") as log:
-                spawn(*postgres.under, "pgbouncer", Path("pooler.ini").resolve(), stdout=subprocess.DEVNULL, stderr=log)
-        else:
-            listener = CLEANUP.enter_context(socket.create_server((self.host, 6432)))
-            CLEANUP.callback(listener.shutdown, socket.SHUT_RDWR)
-            threading.Thread(target=self.listen, args=[listener], daemon=True).start()
+        if not (program := shutil.which("pgbouncer") or shutil.which("/usr/sbin/pgbouncer")):
+            give_up("this case needs PgBouncer")
+        self.url = f"postgresql://case@{postgres.host}:6432/postgres"
+        Path("users").write_text('"case" ""\n')
+        settings = f"listen_addr={postgres.host}\nunix_socket_dir=\nauth_type=trust\nauth_file=users\npool_mode={mode}\n"
+        Path("pooler.ini").write_text(f"[databases]\npostgres=host={postgres.host}\n[pgbouncer]\n{settings}")
+        with open("pooler.log", "w") as log:
+            spawn(*postgres.under, program, Path("pooler.ini").resolve(), stdout=subprocess.DEVNULL, stderr=log)
         until(lambda: run(postgres.programs / "pg_isready", "-d", self.url).worked)
 
-    def listen(self, listener: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                threading.Thread(target=self.serve, args=[listener.accept()[0]], daemon=True).start()
 
-    def borrow(self) -> socket.socket:
-        with contextlib.suppress(IndexError):
-            return self.idle.pop()
-        server = CLEANUP.enter_context(socket.create_connection((self.host, 5432)))
-        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        server.sendall(packet(b"", b"\0\3\0\0user\0case\0database\0postgres\0\0"))
-        while not receive(server).startswith(b"Z"):
-            pass
-        return server
+class Standby:
+    """A streaming replica on another port."""
 
-    def serve(self, client: socket.socket) -> None:
-        server, unanswered, is_synced = None, 0, True
-        with client, contextlib.suppress(OSError):
-            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while len(receive(client, 0)) == 8:  # It asks for encryption.
-                client.sendall(b"N")
-            client.sendall(packet(b"R", bytes(4)) + packet(b"K", bytes(8)) + packet(b"Z", b"I"))
-            while True:
-                if client in select.select([client, *filter(None, [server])], [], [])[0]:
-                    if (message := receive(client)).startswith(b"X"):
-                        break
-                    server = server or self.borrow()
-                    is_synced = message[:1] in b"SQ"
-                    unanswered += is_synced
-                    server.sendall(message)
-                elif server:
-                    message = receive(server)
-                    unanswered -= message.startswith(b"Z")
-                    if message == packet(b"Z", b"I") and is_synced and not unanswered and self.mode == "transaction":
-                        self.idle.append(server)
-                        server = None
-                    client.sendall(message)
-        if server:
-            server.close()
+    def __init__(self, postgres: Postgres) -> None:
+        self.postgres = postgres
+        copying = ["-h", postgres.host, "-U", "case", "-D", "replica", "-c", "fast", "--write-recovery-conf"]
+        run(*postgres.under, postgres.programs / "pg_basebackup", *copying).must()
+        words = ["-D", "replica", "-h", postgres.host, "-k", "", "-p", "5433"]
+        with open("replica.log", "w") as log:
+            self.process = spawn(*postgres.under, postgres.programs / "postgres", *words, stdout=subprocess.DEVNULL, stderr=log)
+        CLEANUP.callback(self.stop)
+        self.database = copy.copy(postgres)
+        self.database.url = postgres.url.replace(":5432", ":5433")
+        until(lambda: run(postgres.programs / "pg_isready", "-d", self.database.url).worked)
 
+    def fall_behind(self) -> None:
+        execute(self.database, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
+        until(lambda: not self.database.rows("SELECT pid FROM pg_stat_wal_receiver"))
 
-def packet(kind: bytes, body: bytes) -> bytes:
-    return kind + (len(body) + 4).to_bytes(4, "big") + body
+    def promote(self) -> None:
+        assert self.database.rows("SELECT pg_promote()") == [[True]]
 
-
-def receive(end: socket.socket, kind_bytes: int = 1) -> bytes:
-    """One whole message of PostgreSQL's protocol."""
-    head = end.recv(kind_bytes + 4, socket.MSG_WAITALL)
-    if len(head) < kind_bytes + 4:
-        raise ConnectionError
-    length = int.from_bytes(head[kind_bytes:], "big") - 4
-    return head + (end.recv(length, socket.MSG_WAITALL) if length else b"")
+    def stop(self) -> None:
+        self.process.send_signal(signal.SIGQUIT)
+        self.process.wait()
 
 
 class Remote:

@@ -247,6 +247,17 @@ impl Books {
         parse(entry.scope, &entry.key).map(|(sale, _)| sale)
     }
 
+    /// The day in whose books a key is.
+    pub fn day_of(key: &str) -> Option<Name> {
+        let rest = BOOK_PREFIXES.iter().find_map(|book| key.strip_prefix(book))?;
+        rest.split_once('/')?.0.parse().ok()
+    }
+
+    /// Whether a key is that of a [payment's copy](crate::Payment::of_copy).
+    pub fn is_copy(key: &str) -> bool {
+        key.starts_with("ledger/") && is_outside_payment(key) && !crate::archive::is_summary("ledger", key)
+    }
+
     fn shape(&self, book: &str) -> Shape {
         let day = self.day.as_ref().map_or_else(String::new, |day| format!("{day}/"));
         Shape::new(self.site, format!("{book}/{day}"))
