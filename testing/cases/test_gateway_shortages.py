@@ -15,7 +15,7 @@ def ask_for_seats(gateway: Gateway, labels: Iterator[str], is_over: threading.Ev
             return
 
 
-@mark.bug("units-4", race=True)
+@mark.fixed("units-4")
 def test_a_gateway_offers_every_refused_seat_again_once_it_is_free() -> None:
     cluster = Cluster(is_proxied=True, tour=[4, 5, 6])
     labels = [f"S{number}" for number in range(3000)]

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::SeatMap;
+use super::{SeatMap, Shortage};
 use crate::id::RequestId;
+use crate::protocol::ToDevice;
 use crate::{Bytes, Scope};
 
 /// A device's request for a [`Lease`]. It asks again and again while it has a crowd.
@@ -27,6 +28,21 @@ pub struct LeaseAsk {
     pub refused: u32,
     /// What they were [short of](super::Want::shortages), if that is new. The device is told when to offer it again.
     pub shortages: Vec<Option<String>>,
+}
+
+impl LeaseAsk {
+    /// All that a server which gives no lease must answer. A device tells of a shortage only once, so what is on no waitlist
+    /// is offered again at once.
+    pub fn decline(&self) -> impl Iterator<Item = ToDevice> + use<> {
+        let shortage = |seat: &Option<String>| Shortage {
+            scope: self.scope,
+            item: self.item.clone(),
+            seat: seat.clone(),
+        };
+        let shortages = Vec::from_iter(self.shortages.iter().map(shortage));
+        let offer = (!shortages.is_empty()).then_some(ToDevice::OfferAgain(shortages));
+        [ToDevice::Lease(Lease::none(self.id))].into_iter().chain(offer)
+    }
 }
 
 /// The answer, which never waits.

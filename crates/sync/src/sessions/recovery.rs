@@ -13,7 +13,6 @@ use seamline_cluster::{
     SessionId,
 };
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer};
-use seamline_core::rights::Lease;
 use seamline_core::roll::{Memory, Report};
 use seamline_core::{Dot, Edit, Group, Identity, Op, codec, fail_point};
 use seamline_store::disk::Result;
@@ -176,7 +175,10 @@ impl Sessions {
             | ToServer::HearAll(request, _) => Some(ToDevice::Read(request, unavailable)),
             // They are as if lost, so the device sends them again. A refusal could be false, since the backup may have the change.
             ToServer::Claims(_) | ToServer::TopUps(_) | ToServer::Stock(_) => None,
-            ToServer::AskLease(ask) => Some(ToDevice::Lease(Lease::none(ask.id))),
+            ToServer::AskLease(ask) => {
+                self.answer(id, ask.decline());
+                return None;
+            }
             other => return Some(other),
         };
         self.answer(id, answer);
