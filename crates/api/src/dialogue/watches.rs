@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seamline_device::{Changes, Entry, LiveQuery, Scope, Shape};
 use seamline_platform::task::{AbortHandle, spawn_local};
-use seamline_tickets::{GateList, News, Newsreader, Parts, SaleName, Sample, lost_sales};
+use seamline_tickets::{Books, GateList, News, Newsreader, Parts, SaleName, Sample, lost_sales};
 use serde_json::{Value, json};
 
 use super::Dialogue;
@@ -165,7 +165,7 @@ impl Dialogue {
             Subject::Orders(..) => ("orders", self.news(entries, news).await?),
             Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
             Subject::Audit(sample) => {
-                let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
+                let sales: BTreeSet<_> = entries.iter().filter_map(Books::sale_of).collect();
                 // Namesakes share their shapes, which must be read once and not once for each.
                 let shapes =
                     BTreeSet::from_iter(sales.iter().flat_map(|sale| sample.around(sale).all_books()));
