@@ -24,7 +24,7 @@ def shown_at(host: str) -> bytes | None:
     return None
 
 
-@mark.bug("field-20")
+@mark.fixed("field-20")
 @mark.needs("namespaces", "openssl", "setpriv")
 def test_a_renewed_certificate_is_shown_once_its_key_can_be_read() -> None:
     cluster = Cluster()

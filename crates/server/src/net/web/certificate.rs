@@ -14,8 +14,15 @@ use tokio_rustls::TlsAcceptor;
 /// A chain of certificates and its key, each in a PEM file.
 pub struct OuterCertificate {
     paths: [PathBuf; 2],
-    /// When the files had been modified as they were last read, and the last that could be used.
-    current: Mutex<([Option<SystemTime>; 2], TlsAcceptor)>,
+    current: Mutex<Current>,
+}
+
+/// The last files that could be used.
+struct Current {
+    modified: [Option<SystemTime>; 2],
+    acceptor: TlsAcceptor,
+    /// Why later ones could not. It is logged once.
+    failure: Option<String>,
 }
 
 /// Files that are not a certificate and its key.
@@ -27,21 +34,25 @@ impl OuterCertificate {
     /// Reads the files.
     pub fn open(chain: PathBuf, key: PathBuf) -> Result<Self, CertificateError> {
         let paths = [chain, key];
-        Ok(Self { current: Mutex::new((modified(&paths), read(&paths)?)), paths })
+        let current = Current { modified: modified(&paths), acceptor: read(&paths)?, failure: None };
+        Ok(Self { current: current.into(), paths })
     }
 
     pub(super) fn acceptor(&self) -> TlsAcceptor {
         let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
         let modified = modified(&self.paths);
-        if modified != current.0 {
-            current.0 = modified;
-            // A renewal may have replaced only one of the files so far.
+        if modified != current.modified {
+            // A renewal may have replaced only one of the files so far. And a failure can end with no change to their times.
             match read(&self.paths) {
-                Ok(acceptor) => current.1 = acceptor,
-                Err(error) => tracing::warn!(%error, "browsers are still shown the earlier certificate"),
+                Ok(acceptor) => *current = Current { modified, acceptor, failure: None },
+                Err(error) => {
+                    if current.failure.replace(error.to_string()) != current.failure {
+                        tracing::warn!(%error, "browsers are still shown the earlier certificate");
+                    }
+                }
             }
         }
-        current.1.clone()
+        current.acceptor.clone()
     }
 }
 
