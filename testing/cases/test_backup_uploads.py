@@ -12,7 +12,7 @@ from cases.test_piped_backups import fill
 from pytest import mark
 
 
-@mark.bug("field-19")
+@mark.fixed("field-19")
 @mark.needs("age")
 def test_a_backup_whose_command_asks_for_a_passphrase_ends() -> None:
     cluster = Cluster()
@@ -37,15 +37,16 @@ def test_a_backup_whose_command_asks_for_a_passphrase_ends() -> None:
     expect(has_ended, f"the backup still waits after 45 s, and has {'' if b'passphrase' in shown else 'not '}shown the question")
 
 
-@mark.bug("field-18")
-def test_a_failed_backup_stores_nothing_through_an_upload_with_a_time_limit() -> None:
+@mark.fixed("field-18")
+@mark.parametrize("wrapper", ["timeout 1h", "setsid --fork --wait"])
+def test_a_failed_backup_stores_nothing_through_an_upload_that_leaves_its_group(wrapper: str) -> None:
     cluster = Cluster()
     fill(cluster)
     config = cluster.folder / "cluster.toml"
     config.write_text(config.read_text() + "\n[tuning]\ncopy_bytes_per_s = 10000\n")
     # As an object store does, it keeps what it got once its input has ended.
     upload = "sh -c 'cat >draft && mv draft stored'"
-    backup = cluster.begin("backup", "--pipe-to", f"cat | {upload}" if CONTROL else f"cat | timeout 1h {upload}")
+    backup = cluster.begin("backup", "--pipe-to", f"cat | {upload}" if CONTROL else f"cat | {wrapper} {upload}")
     until(lambda: Path("draft").exists() and Path("draft").stat().st_size)
     backup.terminate()
     assert backup.wait(60) == 1

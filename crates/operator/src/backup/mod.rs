@@ -1,6 +1,7 @@
 //! `seamline backup`: writes the cluster, or the part of it that is in reach, as of one cut. It also checks a backup.
 
 mod outlet;
+mod session;
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::io::ioctl_fionread;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::Pid;
 use seamline_core::Format;
 use seamline_server::shell::{Packed, Sink, Writer};
 use seamline_server::{BackupError, Heritage, Label};
@@ -22,6 +22,8 @@ use tokio::io::{AsyncWriteExt, Interest, Stdout};
 use tokio::net::unix::pipe;
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{sleep, timeout};
+
+use super::session;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -114,7 +116,8 @@ impl Sink for Outlet {
 impl Uploader {
     fn start(line: &str) -> io::Result<Self> {
         let mut command = Command::new("bash");
-        command.args(["-o", "pipefail", "-c", line]).stdin(Stdio::piped()).process_group(0);
+        command.args(["-o", "pipefail", "-c", line]).stdin(Stdio::piped());
+        session::give_own(&mut command);
         let mut child =
             command.spawn().map_err(|error| io::Error::other(format!("cannot run bash: {error}")))?;
         Ok(Self { input: child.stdin.take(), child })
@@ -135,8 +138,8 @@ impl Uploader {
 impl Drop for Uploader {
     fn drop(&mut self) {
         // A child that has been waited for has no id, so this reaches no stranger.
-        if let Some(group) = self.child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
-            kill_process_group(group, Signal::KILL).ok();
+        if let Some(leader) = self.child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+            session::kill(leader);
         }
     }
 }
