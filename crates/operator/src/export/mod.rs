@@ -10,15 +10,17 @@ mod sheet;
 mod source;
 mod table;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use seamline_core::Identity;
-use seamline_device::{Device, Proxy, Role, Scope, Shape, Token};
+use seamline_device::{Device, Proxy, Role, Scope, Shape, Token, View};
 use seamline_link::Power;
 use seamline_output::OutputFile;
+use seamline_tickets::archive::marker_for;
 use seamline_tickets::{Books, Name, Roster};
 
 pub use self::sheet::Format;
@@ -128,7 +130,40 @@ async fn export(device: &Device, directory: &Path, jobs: &mut [Job], reporter: &
         Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
         None => Roster::default(),
     };
-    device.read(|view| write(Source::View(view), &roster, jobs, reporter))
+    device.read(|view| {
+        check_archives(view, jobs, reporter)?;
+        write(Source::View(view), &roster, jobs, reporter)
+    })
+}
+
+/// An archive leaves totals for the ledger, but takes orders and accounts whole. So one day's are refused, and a file of all
+/// that is in the store says which days it lacks.
+fn check_archives(view: &View<'_>, jobs: &[Job], reporter: &dyn Reporter) -> Result<()> {
+    let mut archived = BTreeSet::new();
+    for Job { shape, .. } in jobs.iter().filter(|job| matches!(job.table, Table::Orders | Table::Accounts)) {
+        // It reads one row of each day, and that day's marker.
+        let mut after = None;
+        while let Some(entry) = view.scan_after(shape.scope, &shape.prefix, after.as_deref(), 1)?.pop() {
+            if let Some(marker) = marker_for(&entry.key) {
+                if view.entry(shape.scope, &marker)?.is_some() {
+                    archived.extend(Books::day_of(&marker).map(|day| day.to_string()));
+                }
+                after = marker.rsplit_once('/').map(|(day, _)| format!("{day}/{}", char::MAX));
+            }
+            after = after.max(Some(entry.key));
+        }
+        if let Some(day) = Books::day_of(&shape.prefix).filter(|_| !archived.is_empty()) {
+            bail!(
+                "nothing was written, since {day} is archived: export each of its archives with --archive. To get the sales \
+                 that are still in the store, leave out --day"
+            );
+        }
+    }
+    if !archived.is_empty() {
+        let days = Vec::from_iter(archived).join(", ");
+        warn!(reporter, "The export lacks the archived sales of {days}: export those with --archive.");
+    }
+    Ok(())
 }
 
 fn write(source: Source<'_>, roster: &Roster, jobs: &mut [Job], reporter: &dyn Reporter) -> Result<()> {
