@@ -15,6 +15,8 @@ use super::golden;
 const PART_SEPARATOR: &str = "\n    ";
 /// The listings have every type that is encoded. This one never left a device's own disk, and nothing reads its record.
 const UNREAD: &str = "Progress: struct\n    backed_up : u64\n    checkpoint : Option < (u64 , Position) >";
+/// This one only says what a device's SQL tables have. A release that cannot read it builds them again.
+const REBUILT: &str = "Label: struct\n    mark : Option < Mark >\n    built : Vec < Arc < Source > >";
 /// A router's cache and the log's mail are only in memory. The listings have these since encoded types have the same names.
 const NAMESAKES: [&str; 2] =
     ["Entry: struct\n    availability : Availability", "Parcel: struct\n    number : ParcelNumber"];
@@ -121,7 +123,9 @@ fn every_shared_type_of_a_released_format_is_unchanged() {
             .split("\n\n")
             .map(|entry| if entry == FRONTIER_AS_RELEASED { FRONTIER } else { entry })
             .filter(|entry| {
-                *entry != UNREAD && !NAMESAKES.iter().any(|it| entry.starts_with(it)) && !current.has(entry)
+                ![UNREAD, REBUILT].contains(entry)
+                    && !NAMESAKES.iter().any(|it| entry.starts_with(it))
+                    && !current.has(entry)
             })
             .collect();
         assert!(
