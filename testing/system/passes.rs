@@ -14,7 +14,7 @@ fn pass(days: Value) -> Value {
 
 async fn verdict(gate: &mut Staff, code: &Value, day: &str, items: &[&str]) -> Value {
     let items = (!items.is_empty()).then_some(items);
-    gate.ask(json!({ "op": "scan", "code": code["code"], "day": day, "items": items })).await["verdict"]
+    gate.ask(without_nulls(json!({ "op": "scan", "code": code["code"], "day": day, "items": items }))).await["verdict"]
         .take()
 }
 

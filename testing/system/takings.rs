@@ -71,7 +71,9 @@ async fn they_are_the_cash_after_every_race_and_across_days_and_sites() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let pair = json!({ "item": "pass", "count": 2, "price": 50, "admits": true, "unlimited": true });
-    let refund = |id: &str, places: Value| json!({ "op": "refund", "sale": sale(id), "places": places });
+    let refund = |id: &str, places: Value| {
+        without_nulls(json!({ "op": "refund", "sale": sale(id), "places": places }))
+    };
     let upgrade = |id: &str| {
         let to = json!({ "item": "vip", "count": 2, "price": 60, "admits": true, "unlimited": true });
         json!({ "op": "upgrade", "sale": sale(id), "to": to })

@@ -11,7 +11,7 @@ fn offer(item: &str, price: i64, more: Value) -> Value {
 }
 
 fn upgrade(to: Value, places: Value) -> Value {
-    json!({ "op": "upgrade", "sale": sale("s"), "to": to, "places": places, "codes": true })
+    without_nulls(json!({ "op": "upgrade", "sale": sale("s"), "to": to, "places": places, "codes": true }))
 }
 
 /// A desk that is a gate too, and the codes of the one line that it has sold.

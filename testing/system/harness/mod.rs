@@ -22,7 +22,7 @@ pub use self::cluster::{Cluster, free_addresses, listen_within};
 pub use self::network::Network;
 pub use self::raw::{RUN, RawDevice, RawSession, add, blind_write, hello};
 pub use self::shop::{Answer, BEARER_TOKEN, Events, Gateway, Shop};
-pub use self::staff::{Staff, assert_has, disconnect, has, line, sale, unstamped};
+pub use self::staff::{Staff, assert_has, disconnect, has, line, sale, unstamped, without_nulls};
 pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};
 
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");

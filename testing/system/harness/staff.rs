@@ -228,3 +228,9 @@ pub async fn disconnect(device: &seamline_device::Device) {
     device.set_offline(true).unwrap();
     super::eventually("the link's end", async || device.status().unwrap().server.is_none()).await;
 }
+
+/// A request without the fields that are `null`.
+pub fn without_nulls(mut request: Value) -> Value {
+    request.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+    request
+}
