@@ -4,6 +4,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod figures;
+
 use std::fs::{self, DirEntry};
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
@@ -204,7 +206,17 @@ impl Demo {
         name: &str,
         directory: &str,
     ) -> (Running, impl FnMut(Value) -> Value + use<>) {
-        let token = self.output(&["token", "--home", "leeds", "--role", role, "--name", name]);
+        self.device_at("leeds", role, name, directory)
+    }
+
+    fn device_at(
+        &self,
+        home: &str,
+        role: &str,
+        name: &str,
+        directory: &str,
+    ) -> (Running, impl FnMut(Value) -> Value + use<>) {
+        let token = self.output(&["token", "--home", home, "--role", role, "--name", name]);
         let mut command = self.command(&["device", "--json", "--data", directory, "--token", &token]);
         let mut device = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
         let mut requests = device.0.stdin.take().unwrap();

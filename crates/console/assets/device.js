@@ -6,7 +6,7 @@ import { alarmList } from "./lists.js";
 import { currencySwitch, dayTable, ledgerCards, noPayment, spanOf, spanSwitch } from "./trade.js";
 
 const DEEDS = {
-  sale: "Sale", upgrade: "Upgrade", refund: "Refund", pending_sale: "Pending sale", declined_sale: "Declined sale",
+  sale: "Sale", upgrade: "Upgrade", refund: "Refund", correction: "Correction", pending_sale: "Pending sale", declined_sale: "Declined sale",
   scan: "Scan", note: "Note", hand_back: "Hand-back", other: "Other edits",
 };
 const EDITS_SHOWN = 12;
@@ -53,36 +53,53 @@ function standing({ name, id, home, role, revoked, discarded, quarantined_count,
 }
 
 function quarantine({ id, discarded, quarantined, quarantined_count }) {
-  const sum = (sign) => moneyOf(quarantined.flatMap((deed) => deed.payments), ({ amount }) => Math.max(0, sign * amount));
+  const moved = quarantined.flatMap(({ payments }) => netted(payments));
+  const sum = (sign) => moneyOf(moved, ({ amount }) => Math.max(0, sign * amount));
   const sales = quarantined.filter((deed) => deed.kind === "sale").length;
   const which = quarantined.length < quarantined_count ? `In the oldest ${count(quarantined.length)}:` : "In all:";
   return make("section.card.flagged",
     heading(discarded ? "Discarded" : "In quarantine", `${counted(quarantined_count, "group")}, uploaded since it was revoked`),
     make("p", `${which} `, make("b", counted(sales, "sale")), ", ", make("b", sum(1)), " taken and ", make("b", sum(-1)),
-      " paid out. That is the device’s own word, and none of it is in the takings or at the gates."),
+      " paid out", moved.some(({ tip }) => tip !== 0) && [", besides ", make("b", moneyOf(moved, ({ tip }) => tip)), " in tips"],
+      ". That is the device’s own word, and none of it is in the takings or at the gates."),
     make("ol.deeds", quarantined.map(deed)),
     !discarded && make("p.note", "To merge them: ", make("code", `seamline cluster accept ${id}`), ", with ", make("code", "--through GROUP"),
       " to stop after one. To drop the rest for good: ", make("code", `seamline cluster discard ${id}`), "."));
+}
+
+/** A correction's halves count as one payment. An honest one moves no money but a tip. */
+function netted(payments) {
+  const halves = Map.groupBy(payments.filter((it) => it.is_correction), (it) => it.currency);
+  const join = (one, other) => ({ ...one, amount: one.amount + other.amount, tip: one.tip + other.tip });
+  return [...payments.filter((it) => !it.is_correction), ...[...halves.values()].map((it) => it.reduce(join))];
 }
 
 function deed({ group, kind, sales, lines, refunded, handed_back, payments, doubts, other_edits }) {
   const sold = ({ item, count: units, seats, cost }) =>
     make("", make("b", `${count(units)} × `, make("bdi", item)), seats.length > 0 && make("bdi", ` ${seats.join(", ")}`),
       lines.length > 1 && make("span.faint", ` ${money(cost, payments[0]?.currency)}`));
-  const paid = ({ cashier, tender, clock_ms }) => make(".faint",
-    cashier ? ["by ", make("bdi", cashier)] : "no cashier named", tender !== "" && [", ", make("bdi", tender)], `, at ${when(clock_ms)}`);
+  const corrected = ({ is_reversal, amount, tip, currency, tender }) => {
+    const sign = is_reversal ? -1 : 1;
+    return make("", is_reversal ? "was " : "is now ", make("b", money(sign * amount, currency), " ", make("bdi", tender)),
+      tip !== 0 && `, and a tip of ${money(sign * tip, currency)}`);
+  };
+  const paid = ({ cashier, tender, clock_ms, is_correction }) => make(".faint",
+    cashier ? ["by ", make("bdi", cashier)] : "no cashier named", tender !== "" && !is_correction && [", ", make("bdi", tender)], `, at ${when(clock_ms)}`);
+  const moved = netted(payments);
   return make("li",
     make("span.badge", DEEDS[kind]),
     make(".what",
       lines.map(sold),
       Object.entries(refunded).map(([item, units]) => make("", make("b", `${count(units)} × `, make("bdi", item)), " back on sale")),
       handed_back > 0 && make("", `${counted(handed_back, "unsold unit")} handed back`),
-      payments.map(paid),
+      payments.filter((it) => it.is_correction).map(corrected),
+      moved.map(paid),
       doubts.map((doubt) => make(".bad", doubt)),
       other_edits.slice(0, EDITS_SHOWN).map((edit) => make("", make("code.warn", edit))),
       other_edits.length > EDITS_SHOWN && make(".warn", `and ${counted(other_edits.length - EDITS_SHOWN, "more edit")}`)),
     make(".names.faint", sales.slice(0, EDITS_SHOWN).map((sale) => make("", sale)), make("code", group)),
-    make("b.figure", payments.length > 0 && moneyOf(payments, ({ amount }) => amount)));
+    make("b.figure", payments.length > 0 && moneyOf(payments, ({ amount }) => amount),
+      moved.some(({ tip }) => tip !== 0) && make(".faint", `tip ${moneyOf(moved, ({ tip }) => tip)}`)));
 }
 
 function when(ms) {

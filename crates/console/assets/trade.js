@@ -62,18 +62,19 @@ const headline = (title, filter, figure, aside) => [
 const soFar = ({ searching, unserved }) => (searching.length + unserved.length > 0 ? "so far" : null);
 /** What to say in place of an empty list of payments. */
 export const noPayment = ({ coverage }, text) => (soFar(coverage) ? "Not all of the ledger has been read." : text);
-const withoutArchived = ({ length }) => (length > 0 ? "without what is archived" : null);
+const withoutArchived = (count) => (count > 0 ? "without what is archived" : null);
 const archivedNotes = ({ archived, currency }) => archived.map(({ name, sales, takings }) =>
   make("p.note.warn", `Archived, and so left out: ${counted(sales, "sale")} and ${money(takings, currency)} of the day `, make("bdi", name), "."));
 
-function salesChart({ axis, points, total, coverage, archived, currency }, filter) {
+function salesChart({ axis, points, total, coverage, archived, archived_apart, currency }, filter) {
   const tell = (step) => `${counted(points[step].sales, "sale")}, ${count(points[step].exchanges)} refunded or upgraded`;
   const series = [{ tone: "sales", values: points.map((point) => point.sales) }];
   return [
-    ...headline("Sales", filter, count(total.sales), soFar(coverage) ?? withoutArchived(archived) ?? `and ${count(total.exchanges)} refunded or upgraded`),
+    ...headline("Sales", filter, count(total.sales), soFar(coverage) ?? withoutArchived(archived.length + archived_apart) ?? `and ${count(total.exchanges)} refunded or upgraded`),
     chart("Sales", axis, series, compact, tell, coverage.age_ms),
     note(`In each ${SPANS[filter.span][1]}, by the tills’ clocks. Offline sales appear once their till syncs.`),
     archivedNotes({ archived, currency }),
+    archived_apart > 0 && make("p.note.warn", `Archived, and so left out: ${counted(archived_apart, "sale")} in other currencies.`),
     leftOut("Still reading", coverage.searching),
     leftOut("No host serves", coverage.unserved),
   ];
@@ -82,7 +83,7 @@ function salesChart({ axis, points, total, coverage, archived, currency }, filte
 function takingsChart({ axis, points, total, coverage, archived, misdated, unreadable, short, currency, currencies }, filter) {
   const series = [{ tone: "takings", values: points.map((point) => point.takings) }];
   return [
-    ...headline("Takings", filter, money(total.takings, currency), soFar(coverage) ?? withoutArchived(archived) ?? "after refunds"),
+    ...headline("Takings", filter, money(total.takings, currency), soFar(coverage) ?? withoutArchived(archived.length) ?? "after refunds"),
     chart("Takings", axis, series, (amount) => compact(amount / 10 ** decimals(currency)), (step) => money(points[step].takings, currency), coverage.age_ms),
     note(`In each ${SPANS[filter.span][1]}. ${soFar(coverage) ? "" : `The ledger was read ${ago(coverage.age_ms)}.`}`),
     archivedNotes({ archived, currency }),
@@ -121,13 +122,15 @@ function shareTable(found, list, whenEmpty, title, name = (share) => share.name 
   const shares = found[list];
   const ifAny = (title, field) => (shares.some((share) => share[field] !== 0) ? [[title, (share) => money(share[field], found.currency)]] : []);
   const most = Math.max(1, ...shares.map((share) => share.takings));
+  const bar = ["~", ({ takings }) => make(".bar.bare", make(".sold", { style: `width: ${(100 * Math.max(0, takings)) / most}%` }))];
+  const extras = [...ifAny("#Tips", "tips"), ...ifAny("#Tax", "tax")];
   return table(shares, [
     [title, name],
-    ["~", ({ takings }) => make(".bar.bare", make(".sold", { style: `width: ${(100 * Math.max(0, takings)) / most}%` }))],
+    // A bar beside those would leave the names no room.
+    ...(extras.length > 0 ? [] : [bar]),
     ["#Sales", (share) => count(share.sales)],
     ["#Takings", (share) => money(share.takings, found.currency)],
-    ...ifAny("#Tips", "tips"),
-    ...ifAny("#Tax", "tax"),
+    ...extras,
   ], whenEmpty);
 }
 

@@ -30,7 +30,7 @@ pub struct Deed {
     pub refunded: BTreeMap<String, u64>,
     /// How many unsold units it hands back.
     pub handed_back: u64,
-    /// What it says that the till took or paid out.
+    /// What it says that the till took or paid out. A correction has what was rung up, and then what was meant.
     pub payments: Vec<PaymentLine>,
     /// Where it is at odds with itself, as no honest till's group is.
     pub doubts: Vec<&'static str>,
@@ -47,6 +47,7 @@ pub enum DeedKind {
     Sale,
     Upgrade,
     Refund,
+    Correction,
     PendingSale,
     DeclinedSale,
     Scan,
@@ -76,8 +77,11 @@ impl Deed {
         let orders = in_book(&entries, |books| books.orders().prefix);
         let sold = Sold::read_all(&orders);
         let ledger = in_book(&entries, |books| books.ledger().prefix);
-        let paid: Vec<_> = ledger.iter().filter_map(Paid::of).flatten().collect();
+        let mut paid: Vec<_> = ledger.iter().filter_map(Paid::of).flatten().map(PaymentLine::from).collect();
+        paid.sort_by_key(|paid| !paid.is_reversal);
+        let halves = || paid.iter().filter(|paid| paid.is_correction);
         let kinds = entries.iter().filter_map(News::of).map(|(_, news)| DeedKind::of(&news));
+        let kinds = kinds.chain(halves().map(|_| DeedKind::Correction));
         let hand_backs =
             group.edits.iter().map(|edit| if let Op::HandBack(units) = &edit.op { units.len() } else { 0 });
         let handed_back = hand_backs.fold(0, u64::saturating_add);
@@ -90,6 +94,13 @@ impl Deed {
         let doubts = [
             (sales.len() > 1, "It writes to more than one sale."),
             (kind == DeedKind::Sale && cost != taken, "Its payment is not the price of its lines."),
+            (
+                halves().any(|half| {
+                    let alike = halves().filter(|other| other.currency == half.currency);
+                    alike.map(|other| other.amount).sum::<Money>() != Money(0)
+                }),
+                "Its correction changes what was taken.",
+            ),
             (kind == DeedKind::Sale && !refunded.is_empty(), "It is a sale, but also refunds units."),
             (
                 !sold.is_empty() && !spends_what_it_sells(&group.edits, &sold),
@@ -115,7 +126,7 @@ impl Deed {
             lines: sold.iter().map(SoldLine::of).collect(),
             refunded,
             handed_back,
-            payments: paid.into_iter().map(PaymentLine::from).collect(),
+            payments: paid,
             doubts: doubts.into_iter().filter_map(|(applies, doubt)| applies.then_some(doubt)).collect(),
             other_edits: group.edits.iter().filter(|edit| !is_told(edit)).map(describe_edit).collect(),
         }

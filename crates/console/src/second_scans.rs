@@ -48,7 +48,7 @@ impl Examples<SecondScan> {
 }
 
 impl SecondScan {
-    fn has_got_in(&self) -> bool {
+    pub fn has_got_in(&self) -> bool {
         self.scans.iter().any(|scan| scan.repeats && admits(scan))
     }
 

@@ -9,13 +9,13 @@
 //!
 //! Each currency has a tally of its own, and an answer has the money of just one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use seamline_core::{DeviceId, Entry, Scope};
 use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve, Span};
-use seamline_tickets::{Books, Currency, Money, Paid};
+use seamline_tickets::{Books, Correction, Currency, Money, Paid};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -73,14 +73,16 @@ pub struct Trade {
     pub sites: Vec<Share>,
     /// The same by till.
     pub tills: Vec<Share>,
-    /// The same by tender.
+    /// The same by tender. A sale counts once for each tender that it was paid with, as last corrected.
     pub tenders: Vec<Share>,
     /// The part of those that has a tax rate, by that percentage.
     pub taxes: Vec<Share>,
-    /// All that the ledgers have, by trading day and whatever any clock said.
+    /// All that the ledgers have, by trading day and whatever any clock said. The earliest day is first.
     pub days: Vec<Share>,
     /// The archived part of each day that has some in this span. A total has no one time, so only `days` counts these.
     pub archived: Vec<Share>,
+    /// How many sales of those days, in the other currencies, are archived and so missing from the counts.
+    pub archived_apart: u64,
     /// The latest first.
     pub latest: Vec<PaymentLine>,
     /// How many payments are dated in the future, and so count only in their days.
@@ -94,7 +96,7 @@ pub struct Trade {
 }
 
 /// Some payments, added up.
-#[derive(Debug, Clone, Copy, Default, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Turnover {
     /// How many were for sales.
     pub sales: u64,
@@ -106,6 +108,9 @@ pub struct Turnover {
     pub tips: Money,
     /// The tax that the takings include.
     pub tax: Money,
+    /// How many sales a correction has taken from a tender. It may be read before its sale.
+    #[serde(skip)]
+    reversals: u64,
 }
 
 /// The turnover of one site, till, tender or day.
@@ -139,6 +144,8 @@ pub struct PaymentLine {
     pub currency: Option<Currency>,
     /// Whether it is one half of a correction of a sale's tenders.
     pub is_correction: bool,
+    /// Whether it is the half that takes back what was rung up.
+    pub is_reversal: bool,
     /// As the till wrote it.
     pub cashier: String,
     /// Likewise.
@@ -167,6 +174,8 @@ struct Ledger {
 struct Tally {
     spans: BTreeMap<Span, SpanTally>,
     days: ByName,
+    /// The clock of each day's first payment.
+    began_ms: ByName<Option<u64>>,
     /// By day, with the clock of its last archived payment.
     archived: ByName<(u64, Turnover)>,
     latest: Vec<PaymentLine>,
@@ -282,6 +291,7 @@ impl Tally {
             Turnover { takings: paid.amount, tips: breakdown.tip(), tax: breakdown.tax(), ..counts };
         self.rows += 1;
         self.days.add(&paid.day, turnover);
+        self.began_ms.note_earliest(&paid.day, Some(paid.clock_ms));
         // A total has no one time, so it is on no chart.
         if paid.archived.is_some() {
             return self.archived.add_until(&paid.day, (paid.clock_ms, turnover));
@@ -294,7 +304,14 @@ impl Tally {
                 let tally = self.spans.entry(span).or_default();
                 tally.steps.entry(axis.time_of(step)).or_default().add(turnover);
                 tally.tags.add_at(&paid.tag, axis.time_of(step), turnover);
+                let mut counted = BTreeSet::new();
                 for it in &breakdown.tenders {
+                    let counts = match breakdown.correction {
+                        _ if !counted.insert(&it.tender) => Turnover::default(),
+                        Some(Correction::Reversal) => Turnover { reversals: 1, ..counts },
+                        Some(Correction::Entry) => Turnover { sales: 1, ..counts },
+                        None => counts,
+                    };
                     let part = Turnover { takings: it.takings(), tips: it.tip, ..counts };
                     tally.tenders.add_at(&it.tender, axis.time_of(step), part);
                 }
@@ -331,7 +348,8 @@ impl Trade {
         let (mut points, mut total) = (vec![Turnover::default(); axis.steps], Turnover::default());
         let [mut sites, mut tenders, mut rates, mut days]: [ByName; 4] = Default::default();
         let (mut tills, mut latest) = (Vec::new(), Vec::new());
-        let mut archived = ByName::<(u64, Turnover)>::default();
+        let [mut archived, mut archived_apart]: [ByName<(u64, Turnover)>; 2] = Default::default();
+        let mut began_ms = ByName::default();
         for (site, (its_currency, tally)) in tallies() {
             latest.extend_from_slice(&tally.latest);
             let is_shown = *its_currency == currency;
@@ -346,11 +364,13 @@ impl Trade {
                     sites.add(&site.to_string(), turnover);
                 }
             }
+            let archived = if is_shown { &mut archived } else { &mut archived_apart };
+            tally.archived.0.iter().for_each(|(day, &part)| archived.add_until(day, part));
             if !is_shown {
                 continue;
             }
-            tally.archived.0.iter().for_each(|(day, &part)| archived.add_until(day, part));
             days.merge(&tally.days);
+            tally.began_ms.0.iter().for_each(|(day, &clock_ms)| began_ms.note_earliest(day, clock_ms));
             let Some(tally) = tally.spans.get(&span) else { continue };
             tenders.merge(&tally.tenders.within(axis));
             rates.merge(&tally.rates.within(axis));
@@ -360,8 +380,6 @@ impl Trade {
         }
         latest.sort_by_key(|line| std::cmp::Reverse(line.clock_ms));
         latest.truncate(LISTED_MAX);
-        let archived = archived.0.into_iter().filter(|(_, (last_ms, _))| *last_ms >= axis.time_of(0));
-        let archived = ByName(archived.map(|(day, (_, turnover))| (day, turnover)).collect());
         Self {
             currency,
             currencies: rows.into_keys().collect(),
@@ -370,10 +388,15 @@ impl Trade {
             total,
             sites: sites.largest(SITES_OR_DAYS_LISTED_MAX),
             tills: largest(tills, LISTED_MAX),
-            tenders: tenders.largest(LISTED_MAX),
+            tenders: tenders.as_corrected().largest(LISTED_MAX),
             taxes: rates.largest(SITES_OR_DAYS_LISTED_MAX),
-            days: days.largest(SITES_OR_DAYS_LISTED_MAX),
-            archived: archived.largest(SITES_OR_DAYS_LISTED_MAX),
+            days: days.latest_days(&began_ms),
+            archived: archived.within(axis).largest(SITES_OR_DAYS_LISTED_MAX),
+            archived_apart: archived_apart
+                .within(axis)
+                .0
+                .values()
+                .fold(0, |sum, it| it.sales.saturating_add(sum)),
             latest,
             misdated: tallies().map(|(_, (_, tally))| tally.misdated).sum(),
             unreadable: ledgers.iter().map(|(_, ledger)| ledger.unreadable).sum(),
@@ -395,6 +418,18 @@ impl ByName<(u64, Turnover)> {
         let (last_ms, sum) = self.sum_of(name);
         *last_ms = clock_ms.max(*last_ms);
         sum.add(turnover);
+    }
+
+    fn within(self, axis: Axis) -> ByName {
+        let recent = self.0.into_iter().filter(|(_, (last_ms, _))| *last_ms >= axis.time_of(0));
+        ByName(recent.map(|(day, (_, turnover))| (day, turnover)).collect())
+    }
+}
+
+impl ByName<Option<u64>> {
+    fn note_earliest(&mut self, name: &str, clock_ms: Option<u64>) {
+        let earliest = self.sum_of(name);
+        *earliest = earliest.iter().copied().chain(clock_ms).min();
     }
 }
 
@@ -426,15 +461,42 @@ impl ByName {
         other.0.iter().for_each(|(name, &turnover)| self.add(name, turnover));
     }
 
+    /// Nothing is left of a tender that was only rung up by mistake.
+    fn as_corrected(&self) -> Self {
+        let net = |(name, it): (&String, &Turnover)| {
+            (name.clone(), Turnover { sales: it.sales.saturating_sub(it.reversals), reversals: 0, ..*it })
+        };
+        Self(self.0.iter().map(net).filter(|(_, it)| *it != Turnover::default()).collect())
+    }
+
+    /// Days that are named as dates go by their names, after the others, which go by their first payments.
+    fn latest_days(&self, began_ms: &ByName<Option<u64>>) -> Vec<Share> {
+        let mut days = self.shares();
+        days.sort_by_cached_key(|Share { name, .. }| {
+            (is_date(name).then(|| name.clone()), began_ms.0.get(name).copied())
+        });
+        days.split_off(days.len().saturating_sub(SITES_OR_DAYS_LISTED_MAX))
+    }
+
     fn largest(&self, count: usize) -> Vec<Share> {
+        largest(self.shares(), count)
+    }
+
+    fn shares(&self) -> Vec<Share> {
         let share = |(name, &turnover): (&String, _)| Share {
             name: name.clone(),
             device: None,
             home: None,
             turnover,
         };
-        largest(self.0.iter().map(share).collect(), count)
+        self.0.iter().map(share).collect()
     }
+}
+
+/// Whether it is written as `2027-06-25` is.
+fn is_date(day: &str) -> bool {
+    day.split('-').map(str::len).eq([4, 2, 2])
+        && day.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit())
 }
 
 /// A till that pays out much is as much worth a look as one that takes much.
@@ -464,6 +526,7 @@ impl Turnover {
         self.takings = self.takings + other.takings;
         self.tips = self.tips + other.tips;
         self.tax = self.tax + other.tax;
+        self.reversals = self.reversals.saturating_add(other.reversals);
     }
 }
 
@@ -480,6 +543,7 @@ impl From<Paid> for PaymentLine {
             tip,
             currency,
             is_correction,
+            is_reversal: breakdown.correction == Some(Correction::Reversal),
             cashier: drawer.cashier,
             tender: drawer.tender,
         }

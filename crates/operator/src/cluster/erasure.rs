@@ -50,10 +50,12 @@ pub async fn check_discard(
         return Ok(());
     }
     let (mut kinds, mut takings, mut told) = (BTreeMap::<DeedKind, u64>::new(), Vec::new(), 0);
+    let mut tips = Vec::new();
     let reading = quarantine::read_groups(operator, &runs, GROUPS_TOLD_MAX, |group| {
         let deed = Deed::of(group);
         *kinds.entry(deed.kind).or_default() += 1;
         takings.extend(deed.payments.iter().map(|payment| (payment.currency, payment.amount)));
+        tips.extend(deed.payments.iter().filter(|it| it.tip.0 != 0).map(|it| (it.currency, it.tip)));
         told += 1;
     });
     // An erasure removes the contents of groups that were discarded once. They are then only counted.
@@ -64,6 +66,9 @@ pub async fn check_discard(
     kinds.iter().for_each(|(kind, count)| say!(operator, "{count:>8} {kind}"));
     if !takings.is_empty() {
         say!(operator, "Their payments come to {}.", Amounts::from_iter(takings));
+    }
+    if !tips.is_empty() {
+        say!(operator, "Their tips come to {} more.", Amounts::from_iter(tips));
     }
     let untold = quarantine::count_groups(&runs).saturating_sub(told);
     if untold > 0 {

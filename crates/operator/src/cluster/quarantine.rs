@@ -6,6 +6,7 @@ use seamline_core::protocol::ReadError;
 use seamline_core::receipts::Whose;
 use seamline_core::{DeviceId, Dot, Group};
 use seamline_server::{DeviceAnswer, DeviceCall, OperatorChange, QuarantinedRun};
+use seamline_tickets::Money;
 use serde_json::json;
 
 use super::roster::{roster, standing};
@@ -215,8 +216,23 @@ fn tell(deed: &Deed) -> Vec<String> {
     lines.extend(deed.lines.iter().map(sold));
     lines.extend(deed.refunded.iter().map(|(item, count)| format!("refunds {count} of {item}")));
     lines.extend((deed.handed_back > 0).then(|| format!("hands back {} unsold", deed.handed_back)));
-    lines.extend(deed.payments.iter().map(paid));
+    for payment in &deed.payments {
+        lines.push(if payment.is_correction { corrected(payment) } else { paid(payment) });
+        lines.extend((!payment.is_correction && payment.tip.0 != 0).then(|| tipped(payment)));
+    }
     lines.extend(deed.doubts.iter().map(|doubt| format!("BEWARE: {doubt}")));
     lines.extend_from_slice(&deed.other_edits);
     lines
+}
+
+/// One half of a correction.
+fn corrected(PaymentLine { amount, tip, currency, tender, is_reversal, .. }: &PaymentLine) -> String {
+    let written = |sum: Money| if *is_reversal { -sum } else { sum }.written_in(*currency);
+    let tip = if tip.0 == 0 { String::new() } else { format!(" and a tip of {}", written(*tip)) };
+    format!("{} {}{tip}, tender {tender:?}", if *is_reversal { "was" } else { "is now" }, written(*amount))
+}
+
+fn tipped(PaymentLine { tip, currency, .. }: &PaymentLine) -> String {
+    let (verb, tip) = if tip.0 < 0 { ("pays back", -*tip) } else { ("takes", *tip) };
+    format!("{verb} a tip of {}", tip.written_in(*currency))
 }
