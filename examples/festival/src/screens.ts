@@ -1,6 +1,6 @@
 /** All that passes between a handheld's device and its screen. */
 
-import type { BadCode, Code, Pass, Receipt, Scanned, Takings } from "seamline/browser";
+import type { BadCode, Code, Line, Pass, Receipt, Scanned, Takings, Tendered } from "seamline/browser";
 
 export interface HandheldScreen {
   title: string;
@@ -29,6 +29,23 @@ export interface TillScreen extends HandheldScreen {
   held: number;
   /** Grows whenever one of the day's orders changes. */
   orderChanges: number;
+  /** The sales whose baskets it still has set aside. A reload or a crash ends them all. */
+  reserved: string[];
+  clashes: Clash[];
+}
+
+/** What tills that were out of contact have each done to one ticket. It gets a new `id` if it gets worse. */
+export type Clash = { id: string; sale: string } & (
+  | { kind: "refund"; overpaid: number }
+  | { kind: "transfer"; holder: string | undefined }
+);
+
+/** A sale's payments. */
+export interface Account {
+  /** As last corrected. */
+  paid: Tendered[];
+  /** By refunds, or a void. */
+  paidBack: Tendered[];
 }
 
 export interface Drawers {
@@ -60,6 +77,8 @@ export type Payment = { tip: number } & ({ by: Tender } | { by: "split"; cash: n
 export interface Basket extends Choices {
   /** Drawn by the screen, so that a sale that is asked for twice is made once. */
   id: string;
+  /** What the customer was told, without any tip. It is sold for no other sum. */
+  total: number;
   payment: Payment;
 }
 
@@ -75,6 +94,8 @@ export type Handover = TicketName & { id: string; name: string };
 export interface Printed {
   sale: string;
   codes: Code[];
+  /** All the sale's, by which its tickets are numbered. */
+  lines: Line[];
 }
 
 /** A void, or a refund of one place or else of all that is valid. */
@@ -82,7 +103,7 @@ export interface Reversal {
   kind: "refund" | "void";
   sale: string;
   place?: number;
-  /** What is being given up, and what it cost. */
+  /** What is being given up, and what that will pay. */
   what: string;
   total: number;
   /** Null until the cashier has chosen. A void goes back as it was paid. */

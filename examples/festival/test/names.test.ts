@@ -30,7 +30,7 @@ test("a sale and a transfer keep their names through a reload, and after an eras
   await till.fill("Customer's name", "Ada Lovelace");
   await till.pay("Card");
   await till.reload();
-  await till.sees("Charge £25.00");
+  await till.sees(/Do not charge the card.*Has £25.00 been charged already/i);
   await hasNoName(till);
   await till.tap("Approved");
   await till.sees("Confirmed · £25.00 card");

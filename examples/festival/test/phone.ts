@@ -115,6 +115,12 @@ export class Phone {
     return this.#until(`had the field ${label}`, () => this.frame.evaluate(fill, label, text, enters));
   }
 
+  /** Types a code and Enter wherever the focus is, as a scanner does. */
+  async scans(code: string): Promise<void> {
+    await this.page.bringToFront();
+    await this.page.keyboard.type(`${code}\n`);
+  }
+
   /** Gets the rights to some seats and goods, so that their sale waits for no server. */
   async hold(...things: string[]): Promise<void> {
     await this.taps(...things);
@@ -165,6 +171,14 @@ export class Phone {
   /** The text in the code of the last ticket that it has printed. */
   code(): Promise<string> {
     return this.frame.evaluate(() => JSON.parse(localStorage.getItem("queue")!)[0].code as string);
+  }
+
+  /** The texts in the codes of the last sale that it has printed, in order. */
+  codes(): Promise<string[]> {
+    return this.frame.evaluate(() => {
+      const papers: { sale: string; code: string }[] = JSON.parse(localStorage.getItem("queue")!);
+      return papers.filter(({ sale }) => sale === papers[0]!.sale).map(({ code }) => code);
+    });
   }
 
   /** A code reaches it only as a picture, as it would on paper. Returns the screen that comes of that. */

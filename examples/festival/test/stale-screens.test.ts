@@ -77,8 +77,8 @@ test("a reload shows the sale that was made, whether or not its answer had come"
     for (let reloads = 0; reloads < 2; reloads++) {
       await till.reload();
       // The reservation ended with the last run, and a slow server may not grant another in time.
-      if (label === "Card" && (await till.sees(/Charge|No sale/)).includes("No sale")) await till.pay("Card");
-      await till.sees(expected);
+      if (label === "Card" && reloads === 0 && (await till.sees(/Charge|No sale/)).includes("No sale")) await till.pay("Card");
+      await till.sees(label === "Card" && reloads > 0 ? /Do not charge the card.*Has £25.00 been charged already/i : expected);
     }
   };
   await till.hold("Field pass");

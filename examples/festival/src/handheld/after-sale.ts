@@ -1,9 +1,9 @@
-/** What a box office does with a sale once it is made: finds, reprints, transfers, refunds and voids it. */
+/** What a box office does with a sale once it is made: finds, reprints, transfers, corrects, refunds and voids it. */
 
-import { type Order, SeamlineError, type Till } from "seamline/browser";
+import { type Order, SeamlineError, type Tendered, type Till } from "seamline/browser";
 import { each, idOf } from "../places.js";
 import { DAY, ROWS } from "../programme.js";
-import type { Handover, Listed, Printed, Refunded, Reversal, Sold, TicketName } from "../screens.js";
+import type { Account, Handover, Listed, Printed, Refunded, Reversal, Sold, Tender, TicketName } from "../screens.js";
 import { type Handheld, isUnavailable } from "./handheld.js";
 
 /** A customer is waiting for this. */
@@ -23,9 +23,9 @@ export class AfterSale {
     private readonly cashier: string,
   ) {}
 
-  /** The till keeps the day's orders in tables, so that it can search them with no network. */
+  /** The till keeps the day's orders and payments in tables, so that it can search them with no network. */
   async untilBooksAreHeld(): Promise<void> {
-    this.#books ??= this.till.declareBooks({ days: [DAY], books: ["orders"] });
+    this.#books ??= this.till.declareBooks({ days: [DAY], books: ["orders", "ledger"] });
     await this.#books.catch((error: unknown) => {
       this.#books = undefined;
       throw error;
@@ -53,6 +53,22 @@ export class AfterSale {
     return this.till.order(sale);
   }
 
+  async account(sale: string): Promise<Account> {
+    await this.untilBooksAreHeld();
+    const rows = await this.handheld.device.sql<Tendered & { isBack: number }>(
+      `SELECT kind = 'refund' AS isBack, tender, sum(amount) AS amount, sum(tip) AS tip FROM payments WHERE sale = ?
+       GROUP BY isBack, tender HAVING sum(amount) != 0 ORDER BY tender DESC`,
+      [sale],
+    );
+    const paidBack = rows.filter(({ isBack }) => isBack).map(({ tender, amount, tip }) => ({ tender, amount: -amount, tip: -tip }));
+    return { paid: rows.filter(({ isBack }) => !isBack), paidBack };
+  }
+
+  /** The tip stays, and a repeat changes nothing. */
+  async correct(sale: string, tender: Tender): Promise<Tendered[]> {
+    return this.handheld.onceFinal((await this.handheld.insist(() => this.till.correct(sale, { tender }))).tenders);
+  }
+
   async receipt(name: string): Promise<Sold> {
     const order = await this.till.order(name);
     const lines = order.lines.filter((line) => !line.replaces);
@@ -67,7 +83,7 @@ export class AfterSale {
   async reprint({ sale, line, place }: TicketName): Promise<Printed> {
     const codes = (await this.till.codes(sale, { line })).filter((code) => code.place === place);
     if (codes.length === 0) throw new Error("That ticket has just been refunded or transferred.");
-    return { sale, codes };
+    return { sale, codes, lines: (await this.till.order(sale)).lines };
   }
 
   /** The new line has the request's id, so a repeat finds that line, and only prints it again. */

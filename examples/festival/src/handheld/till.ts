@@ -4,6 +4,7 @@ import { type Offer, type Refused, type Reservation, type SellOptions, SeamlineE
 import { DAY, ROWS, STAGE } from "../programme.js";
 import type { Availability, Basket, Catalog, Choices, Drawers, Payment, Sold, TillScreen } from "../screens.js";
 import { AfterSale } from "./after-sale.js";
+import { Clashes } from "./clashes.js";
 import { type Handheld, isUnavailable, pause } from "./handheld.js";
 
 /** The screen asks again in a moment. */
@@ -13,6 +14,7 @@ const RESERVING_TRIES = 6;
 export class BoxOffice {
   readonly afterSale: AfterSale;
   readonly #till: Till;
+  readonly #clashes: Clashes;
   #soldSeats = new Set<string>();
   #catalog: Catalog = {};
   #orderChanges = 0;
@@ -23,13 +25,19 @@ export class BoxOffice {
   ) {
     this.#till = new Till(handheld.device);
     this.afterSale = new AfterSale(handheld, this.#till, cashier);
+    this.#clashes = new Clashes(handheld, this.#till);
+    void handheld.keepUp("follow refunds", () => this.afterSale.untilBooksAreHeld().then(() => this.#clashes.followRefunds()));
     void handheld.keepUp("follow the seats", () => this.#followSeats());
     void handheld.keepUp("follow orders", () => this.#followOrders());
   }
 
-  /** A basket that is sent again gets its first receipt, and sells nothing more. */
+  /**
+   * Sells for cash. The tender names the sum that the customer was told, so the library refuses the sale if a price has changed
+   * since. A basket that is sent again gets its first receipt, and sells nothing more.
+   */
   async sell(basket: Basket): Promise<Sold | Refused> {
-    const options = { ...this.#optionsOf(basket), ...tendered(basket.payment), codes: true };
+    const { tip } = basket.payment;
+    const options = { ...this.#optionsOf(basket), tenders: [{ tender: "cash", amount: basket.total + tip }], ...(tip > 0 && { tip }), codes: true };
     const sale = this.#nameOf(basket);
     const answer = await this.handheld.insist(() => this.#till.sell(sale, offersOf(basket), options).catch((error) => this.#earlierReceipt(sale, error)));
     return answer.outcome === "confirmed" ? this.handheld.onceFinal(answer) : answer;
@@ -57,8 +65,9 @@ export class BoxOffice {
     return this.handheld.onceFinal(await this.handheld.insist(confirm, isUnavailable));
   }
 
-  async cancel(sale: string): Promise<void> {
-    await this.handheld.insist(() => this.#till.cancel(sale));
+  /** Returns whether the basket was still set aside. */
+  cancel(sale: string): Promise<boolean> {
+    return this.handheld.insist(() => this.#till.cancel(sale));
   }
 
   /**
@@ -74,13 +83,19 @@ export class BoxOffice {
     return null;
   }
 
+  /** By the catalog as it is now. */
+  async totalOf({ seats, goods }: Choices): Promise<number> {
+    await this.#readCatalog();
+    return Object.entries({ ...goods, [STAGE.item]: seats.length }).reduce((sum, [item, count]) => sum + count * (this.#catalog[item]?.price ?? 0), 0);
+  }
+
   handBack(): Promise<void> {
     return this.handheld.insist(() => this.handheld.device.endShift());
   }
 
   async screen(): Promise<TillScreen> {
     const { device } = this.handheld;
-    const [holdings, shortages] = await Promise.all([device.holdings(), device.shortages(), this.#readCatalog()]);
+    const [holdings, shortages, reservations] = await Promise.all([device.holdings(), device.shortages(), this.#till.reservations(), this.#readCatalog()]);
     const [screen, catalog] = [await this.handheld.screen(), this.#catalog];
     const heldSeats = new Set(holdings.flatMap((holding) => holding.seats));
     const heldOf = (item: string): number => holdings.find((holding) => holding.item === item)?.units.reduce((sum, [, count]) => sum + count, 0) ?? 0;
@@ -96,7 +111,8 @@ export class BoxOffice {
       goods[item] = { held: heldOf(item), availability: availability(item, item, heldOf(item) > 0 || catalog[item]!.unlimited) };
     }
     const held = holdings.reduce((sum, { item }) => sum + heldOf(item), 0);
-    return { ...screen, catalog, seats, goods, held, orderChanges: this.#orderChanges };
+    const reserved = reservations.map(({ sale }) => sale);
+    return { ...screen, catalog, seats, goods, held, orderChanges: this.#orderChanges, reserved, clashes: this.#clashes.all };
   }
 
   async drawers(): Promise<Drawers> {
@@ -138,9 +154,9 @@ export class BoxOffice {
   }
 
   async #followOrders(): Promise<void> {
-    const news = await this.#till.followOrders(DAY);
-    while (!(await news.next()).done) {
+    for await (const news of await this.#till.followOrders(DAY)) {
       this.#orderChanges++;
+      await this.#clashes.hear(news);
       this.handheld.onChange();
     }
   }

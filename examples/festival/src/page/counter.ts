@@ -5,9 +5,11 @@ import { ROWS, STAGE } from "../programme.js";
 import type { Choices, Tender, TillScreen } from "../screens.js";
 import { type Taps, money, redraw } from "./handheld.js";
 
+const NOTHING_HELD = "With no network this till sells only stock that it holds, and it holds none. Closing or reloading the page ends every hold.";
+
 export interface CounterActions {
   change(choices: Choices): void;
-  pay(choices: Choices, tender: Tender): void;
+  pay(choices: Choices, total: number, tender: Tender): void;
   /** Goes on to a tip, or a split payment. */
   tender(choices: Choices, total: number): void;
   hold(choices: Choices): void;
@@ -53,6 +55,7 @@ export class Counter {
       ${screen.held > 0 ? html`<p class="holding"><span>${screen.held} held here until this page is closed</span>${this.taps.button("Hand back", this.actions.handBack, "quiet")}</p>` : nothing}
       <div class="checkout">
         ${notice}
+        ${screen.isOnline || screen.held > 0 ? nothing : html`<p class="reason">${NOTHING_HELD}</p>`}
         <div class="basket"><span>${chosen.join(", ") || "Tap a seat or an item"}</span><b>${money(total)}</b></div>
         <div class="pair extras">
           <input aria-label="Customer's name" placeholder="Name" maxlength="100" autocomplete="off" .value=${name} @input=${named} />
@@ -61,7 +64,7 @@ export class Counter {
         </div>
         <div class="pair">
           ${button("Tip or split", () => this.actions.tender(choices, total), "")}
-          ${button("Cash", () => this.actions.pay(choices, "cash"), "primary")}${button("Card", () => this.actions.pay(choices, "card"), "primary")}
+          ${button("Cash", () => this.actions.pay(choices, total, "cash"), "primary")}${button("Card", () => this.actions.pay(choices, total, "card"), "primary")}
         </div>
       </div>`;
   }

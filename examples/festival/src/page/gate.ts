@@ -8,13 +8,13 @@ import type { Scanned } from "seamline/browser";
 import type { Entrance } from "../handheld/gate.js";
 import { POSTS } from "../programme.js";
 import type { GateScreen, Judged } from "../screens.js";
-import { TapGuard, forStaff, frame, redraw, requestId } from "./handheld.js";
+import { TapGuard, flag, forStaff, frame, redraw, requestId } from "./handheld.js";
 import { readPhoto } from "./qr.js";
 import { type Paper, queue } from "./queue.js";
 
 type Shown = { tone: "idle" | "go" | "stop"; headline: string; what: string; why: string };
 
-const FLAGS = { twice: ["Second entry", "got in twice"], void: ["Void", "got in, and is no longer valid"] };
+const FLAGS = { twice: ["Second entry", "got in twice"], void: ["Void", "got in, and is no longer valid"] } as const;
 
 export class GatePage {
   readonly #guard = new TapGuard();
@@ -22,7 +22,9 @@ export class GatePage {
   #isReading = false;
   #lastCode: unknown;
 
-  constructor(private readonly entrance: Entrance) {}
+  constructor(private readonly entrance: Entrance) {
+    addEventListener("keydown", focusOnScan, { capture: true });
+  }
 
   draw(screen: GateScreen): TemplateResult {
     const [{ handheld }, papers] = [this.entrance, queue()];
@@ -47,7 +49,7 @@ export class GatePage {
           <input aria-label="Code" placeholder="Scanner input" autocomplete="off" @keydown=${typed} />
           <label class="primary">Camera<input type="file" accept="image/*" capture="environment" @change=${photographed} /></label>
         </div>
-        ${screen.flagged.map((it) => flag(handheld.post.id, it))}
+        ${screen.flagged.map(({ id, kind, what }) => flag(handheld.post.id, id, FLAGS[kind][0], `${what} ${FLAGS[kind][1]}`))}
         ${papers.length > 0 ? html`<h3>In the queue</h3><ul class="queue">${papers.map(customer)}</ul>` : nothing}
       </div>`,
     );
@@ -80,14 +82,9 @@ export class GatePage {
   }
 }
 
-function flag(gate: string, { id, kind, what }: GateScreen["flagged"][number]): unknown {
-  const key = `dismissed/${gate}/${id}`;
-  const dismiss = () => {
-    localStorage.setItem(key, "yes");
-    redraw();
-  };
-  if (localStorage.getItem(key)) return nothing;
-  return html`<p class="flag" role="alert"><span><b>${FLAGS[kind][0]}</b> ${what} ${FLAGS[kind][1]}</span><button class="quiet" @click=${dismiss}>Dismiss</button></p>`;
+/** A scanner types wherever the focus is, and its Enter would press a button that was tapped last. */
+function focusOnScan({ key, ctrlKey, metaKey }: KeyboardEvent): void {
+  if (/^\S$/u.test(key) && !ctrlKey && !metaKey) document.querySelector<HTMLInputElement>('input[aria-label="Code"]')?.focus();
 }
 
 function show(scan: Judged): Shown {

@@ -90,6 +90,17 @@ async function askForPersistence(): Promise<void> {
   else alert("This browser has said no. Install the app from its menu, and open it outside a private window.");
 }
 
+/** A warning that stays, through reloads too, until somebody dismisses it at that post. */
+export function flag(post: string, id: string, headline: string, text: string): unknown {
+  const key = `dismissed/${post}/${id}`;
+  const dismiss = () => {
+    localStorage.setItem(key, "yes");
+    redraw();
+  };
+  if (localStorage.getItem(key)) return nothing;
+  return html`<p class="flag" role="alert"><span><b>${headline}</b> ${text}</span><button class="quiet" @click=${dismiss}>Dismiss</button></p>`;
+}
+
 export function frame(handheld: Handheld, screen: HandheldScreen, subtitle: string, body: TemplateResult): TemplateResult {
   const { title, isWifiOn, isOnline, isPersistent, unsent, trouble } = screen;
   const saved = unsent > 0 ? `${unsent} ${isPersistent ? "saved here, to send" : "to send: keep this page open"}` : isOnline ? "all sent" : "nothing to send";
