@@ -6,7 +6,7 @@
 
 **Cause.** Cluster maps overtake batches. The survivors knew an epoch whose charter was in no surviving batch, and a force waited for its cut to have that charter. If the new voters were survivors, the seam did not even count as an orphan.
 
-**Fix.** A seam is also an orphan while the cut's charter is older than the map's, and names a voter that is shut out. Once the cut has all that is in reach, a force takes promises for the map's epoch, then reads the logs of the cut's epoch, and goes on from the cut's charter. An operator's `force-seam` does the same, or a root in this state would have kept the region from being given up at all.
+**Fix.** A seam is also an orphan while the cut's charter is older than the map's, and names a voter that is shut out. Once the cut has all that is in reach, a force takes promises for the map's epoch, and goes on from the cut's charter. An operator's `force-seam` does the same, and also reads the logs of the cut's epoch. Otherwise a root in this state would have kept the region from being given up at all.
 
 **A wrong guess.** The first gathering asked only the later epoch's voters. A voter of the earlier one had then promised nothing, so it would not tell its log, and the root's scene hung.
 

@@ -33,4 +33,4 @@ Each start writes one small row, and another when its scopes or their revocation
 
 ## Limits
 
-If most of the root's voters were in the region too, a move in and out again can still be lost whole. An `accept` in the last moments is lost like any operator's change, and its till is not waited for.
+If most of the root's voters were in the region too, a move in and out again can still be lost whole.

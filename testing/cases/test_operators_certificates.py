@@ -2,7 +2,7 @@
 
 import shutil
 
-from cases.rig import CONTROL, Cluster, eventually, expect, until
+from cases.rig import CONTROL, V35, Cluster, Device, eventually, expect, run, until
 from cases.test_root_in_a_safe import lock_away
 from pytest import mark
 
@@ -48,7 +48,8 @@ def test_a_running_server_that_a_certificate_replaces_is_shut_out():
 @mark.fixed("oncall-1")
 def test_the_importer_that_an_earlier_release_kept_ends_with_the_first_certificate():
     cluster = Cluster()
-    kept = cluster.device("operator", "importer", "tour").sync()
+    token = run(V35, "token", "--home", "tour", "--name", "importer", "--role", "operator", "--cluster", cluster.folder).must()
+    kept = Device("importer").open("--token", token.split()[-1]).sync()
     kept.close()
     if not CONTROL:
         shutil.copytree(kept.folder, cluster.folder / "importer")

@@ -34,6 +34,8 @@ pub(crate) struct Knowledge {
 /// The scopes that a server may be acting for, and the devices of those that it turns away.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hosting {
+    /// The placement forgets this once the server is removed.
+    region: String,
     /// Those that it hosts, is to host or votes in.
     scopes: BTreeSet<Scope>,
     /// Each with the numbers of its revocations, which change if it is reinstated and revoked again.
@@ -64,6 +66,15 @@ impl Hosting {
         }))
     }
 
+    /// The servers that were removed from a region and not shut out, since they may hold what no member has. They are lost with it.
+    pub fn former_servers_in(region: &str, current: &Current) -> Result<Vec<ServerId>> {
+        let mut servers = Vec::new();
+        for server in current.cluster_map.placement.still_heard() {
+            servers.extend(Self::load(server, current)?.filter(|it| it.region == region).map(|_| server));
+        }
+        Ok(servers)
+    }
+
     pub fn has(&self, scope: Scope) -> bool {
         self.scopes.contains(&scope)
     }
@@ -81,7 +92,9 @@ impl Hosting {
 
     fn now(current: &Current) -> Result<Self> {
         let Current { me, topology, cluster_map, state, .. } = *current;
-        let mut hosting = Self::default();
+        let region = topology.servers.get(&me).map(|info| info.region.clone());
+        let region = region.or(Self::load(me, current)?.map(|last| last.region)).unwrap_or_default();
+        let mut hosting = Self { region, ..Self::default() };
         for &scope in topology.scopes.keys().filter(|&&scope| may_act_for(me, scope, current)) {
             hosting.scopes.insert(scope);
             for &device in topology.revoked.iter().filter(|_| state.hosts(scope)) {

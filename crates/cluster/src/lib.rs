@@ -46,7 +46,7 @@ pub use expected::Expected;
 pub use floor::{Checkpoint, FLOOR_KEY, Floor};
 pub use keepers::Keepers;
 pub use knowledge::{Hosting, OwnKnowledge};
-pub use lost_region::{Absence, LostRegion, Reply, RollStage, StockBar};
+pub use lost_region::{Absence, LostRegion, Record, Reply, RollStage, StockBar};
 pub use majority::{Mandate, has_heard_enough, is_majority, ratification};
 pub use old_commands::bars_old_commands;
 pub use outbox::{Action, EnrolError, Outbox, SessionId};

@@ -19,24 +19,22 @@
 //! | --- | --- |
 //! | `$lost-region/<incarnation>` | a [`Step`] in each version |
 //! | `$heard/<incarnation>/region/<number>/<device>` | a [`Reply`] in each version |
-//! | `$shown/<incarnation>/region/<number>/<device>` | the lost server that showed that device its last cut. Since format 37. |
+//! | `$shown/<incarnation>/region/<number>/<home>/<device>` | the device, and a lost server that showed it its last cut. Since format 37. |
 
-use std::collections::{BTreeMap, BTreeSet};
+mod roll;
+
+use std::collections::BTreeSet;
 
 use seamline_core::protocol::OwnGroup;
-use seamline_core::rights::Enrolment;
 use seamline_core::{
-    Bytes, DeviceId, Edit, Format, Group, Identity, Incarnation, Op, Position, Row, Scope, ServerId, codec,
-    fail_point,
+    Bytes, DeviceId, Edit, Group, Incarnation, Op, Position, Row, Scope, ServerId, codec, fail_point,
 };
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::knowledge::{Knowledge, may_act_for, values};
-use crate::{
-    Charter, Current, Epoch, FOUNDING_VERSION, Hosting, MOVED_PREFIX, Notice, Placement, Recovery, RollEntry,
-    are_same,
-};
+pub use self::roll::Record;
+use crate::knowledge::{may_act_for, values};
+use crate::{Charter, Current, Epoch, FOUNDING_VERSION, Hosting, Notice, Placement, Recovery, are_same};
 
 /// The latest region that was given up, if any was, and how far its roll call has come.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -106,6 +104,11 @@ pub enum Absence {
     OldLibrary,
     #[error("It has called, and has yet to deliver all its edits.")]
     Delivering,
+    /// Since format 37.
+    #[error(
+        "The region may have shown some of its uploads that are in quarantine. `accept` them again afterwards."
+    )]
+    Accepted,
 }
 
 /// Why a seam that may have lost decisions takes no change to stock yet. To make a lost change again would put units on sale
@@ -135,7 +138,9 @@ impl LostRegion {
         let mut lost = Self { servers: loss.servers.clone(), loss, ..Self::default() };
         for step in values(row) {
             match step {
-                Step::Began(earlier) if earlier.number < lost.number() => {
+                Step::Began(earlier)
+                    if earlier.servers != lost.loss.servers && earlier.number < lost.number() =>
+                {
                     lost.servers.retain(|server| !earlier.servers.contains(server));
                 }
                 Step::Heard(number, home) if number == lost.number() => _ = lost.heard.insert(home),
@@ -151,7 +156,8 @@ impl LostRegion {
     /// The value that begins the next roll call, for a region that is still in the cluster map. The cut must
     /// [have that placement](Current::has_merged_placement).
     pub fn next(&self, region: &str, current: &Current) -> Result<Bytes> {
-        let (topology, lost) = (current.topology, current.topology.servers_in(region));
+        let topology = current.topology;
+        let lost = [topology.servers_in(region), Hosting::former_servers_in(region, current)?].concat();
         let mut homes = BTreeSet::new();
         for &server in &lost {
             let hosting = Hosting::load(server, current)?;
@@ -210,7 +216,11 @@ impl LostRegion {
 
     /// Whether a cut was written by a server that has been given up.
     pub fn has_written(&self, cut: Position) -> bool {
-        self.loss.servers.contains(&cut.lane.server)
+        self.has_lost(cut.lane.server)
+    }
+
+    pub fn has_lost(&self, server: ServerId) -> bool {
+        self.loss.servers.contains(&server)
     }
 
     /// The group that says that all of a home's devices have answered, and perhaps that their offers are merged.
@@ -237,73 +247,6 @@ impl LostRegion {
     pub fn reply(&self, device: DeviceId, current: &Current) -> Result<Reply> {
         let row = current.state.row(current.topology.root, &self.key_of_reply(device, current))?;
         Ok(values(&row).min_by_key(|reply: &Reply| reply.err()).unwrap_or(Err(Absence::Silent)))
-    }
-
-    /// Each device of a home that may have done what others saw in the region's last moments, with its reply.
-    pub fn roll(&self, home: Scope, current: &Current) -> Result<Vec<(Identity, Reply)>> {
-        let (Current { topology, state, .. }, hosts) = (current, self.lost_hosts(home, current)?);
-        let was_kept_out = |device| {
-            let knew = |hosting: &Option<Hosting>| {
-                hosting.as_ref().is_some_and(|it| it.has_kept_out(device, current))
-            };
-            hosts.values().any(knew)
-                && (hosts.values().all(knew) || fail_point!("one-host-speaks-for-its-region"))
-        };
-        let mut roll = Vec::new();
-        for (_, row) in state.rows(home, Enrolment::PREFIX, None, usize::MAX)? {
-            let Some(Enrolment { identity, .. }) = Enrolment::of_row(&row) else { continue };
-            let device = identity.device;
-            if RollEntry::may_act(identity.role, topology)
-                && !identity.is_errand()
-                && !was_kept_out(device)
-                && !state.row(topology.root, &format!("{MOVED_PREFIX}{device}"))?.is_written()
-            {
-                let is_revoked = topology.revoked.contains(&device);
-                let reply = self.reply(device, current)?;
-                roll.push((identity, reply.map_err(|it| if is_revoked { Absence::Revoked } else { it })));
-            }
-        }
-        Ok(roll)
-    }
-
-    /// The group that records which lost server a device is about to forget, if that is of any use.
-    pub fn note_of_last_cut(&self, identity: &Identity, cut: Position, current: &Current) -> Option<Group> {
-        let is_of_use =
-            current.format() >= Format::V37 && self.awaits(identity.home) && self.has_written(cut);
-        is_of_use.then(|| version(self.key_of_last_cut(identity.device, current), &cut.lane.server, current))
-    }
-
-    /// A device that was told of no more enrolments than this has seen none that is lost.
-    ///
-    /// Counts of two servers cannot be compared, since each may have had enrolments that the other lacked. So it is the last count of
-    /// the server that the device had, and if that is unknown, the least of all that it may have had.
-    pub fn sure_enrolments(&self, identity: &Identity, current: &Current) -> Result<i64> {
-        let row =
-            current.state.row(current.topology.root, &self.key_of_last_cut(identity.device, current))?;
-        let mut servers: Vec<ServerId> = values(&row).collect();
-        let takes_greatest = fail_point!("greatest-count-of-enrolments-holds");
-        if servers.is_empty() || takes_greatest {
-            servers.extend(self.lost_hosts(identity.home, current)?.into_keys());
-        }
-        let counts = servers.into_iter().map(|server| Ok(Knowledge::load(server, current)?.enrolments));
-        let counts = counts.collect::<Result<Vec<_>>>()?.into_iter();
-        Ok(if takes_greatest { counts.max() } else { counts.min() }.unwrap_or(0))
-    }
-
-    /// The region's servers that may have hosted a home, with what each has last written.
-    fn lost_hosts(&self, home: Scope, current: &Current) -> Result<BTreeMap<ServerId, Option<Hosting>>> {
-        let mut hosts = BTreeMap::new();
-        for &server in &self.servers {
-            let hosting = Hosting::load(server, current)?;
-            if hosting.as_ref().is_none_or(|it| it.has(home)) {
-                hosts.insert(server, hosting);
-            }
-        }
-        Ok(hosts)
-    }
-
-    fn key_of_last_cut(&self, device: DeviceId, current: &Current) -> String {
-        format!("$shown/{}/region/{}/{device}", current.topology.incarnation, self.number())
     }
 
     fn key_of_reply(&self, device: DeviceId, current: &Current) -> String {

@@ -6,7 +6,7 @@
 //! | the books that are left show the unit | it is frozen |
 //! | --- | --- |
 //! | free, also in a listing or a first deal that has no row here | when the forced seam first reads the item |
-//! | in a notice that the seam has not taken | then too. The force's cut has every notice that the lost voters can have had. |
+//! | in a notice that the seam has not taken | then too. The force waits for every notice that the lost voters can have had. |
 //! | on a loan from before the force | when it comes back, since it may have come back before, and been lent again |
 //!
 //! A notice that comes later is news to the lost voters too. So what other sites give back stays on sale.

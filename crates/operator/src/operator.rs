@@ -44,6 +44,7 @@ pub const UNCONFIRMED: &str =
     "the change is not confirmed, but may still take effect, so run this again once the servers are back";
 /// A refusal may rest on a report that is a moment old, such as that of a server which has only just started.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+const ELECTION_PATIENCE: Duration = Duration::from_secs(10);
 /// Of the servers that answer, one that can get nothing agreed is taken only if it is this much the quickest.
 const LEADERLESS_HANDICAP: Duration = Duration::from_secs(1);
 
@@ -403,11 +404,23 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Has a run's quarantined groups merged, up to this one.
+    /// Has a run's quarantined groups merged, up to this one. Where a region can be lost, the root's seam must first agree.
     pub async fn until_accepted(&mut self, home: Scope, through: Dot) -> Result<()> {
+        let mut led_at = Instant::now();
         while self.tell_home(home, DeviceCall::Accept(through)).await?
             != DeviceAnswer::Accept(Progress::Agreed)
         {
+            self.refresh().await?;
+            let topology = &self.overview.placement.topology;
+            let needs_root = self.format() >= Format::V37 && topology.outlives_any_region();
+            if !needs_root || self.overview.leader(topology.root).is_some() {
+                led_at = Instant::now();
+            }
+            ensure!(
+                led_at.elapsed() < ELECTION_PATIENCE,
+                "the other regions must hear of this first, and the seam of {} has no leader in reach: try again once it has",
+                topology.root
+            );
             sleep(POLL_INTERVAL).await;
         }
         Ok(())

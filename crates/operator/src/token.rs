@@ -46,7 +46,14 @@ pub fn run(
     let names = if count == 1 { vec![name.clone()] } else { cluster.next_names(home, name, count)? };
     let (devices, _lock) = cluster.new_signing_devices(&signer, (home, role), count as usize)?;
     let sign = |(name, device)| {
-        let token = signer.token_for(&topology, Identity { device, name, home, role }, expires);
+        let identity = Identity { device, name, home, role };
+        // No roll call would wait for it.
+        ensure!(
+            !identity.is_errand(),
+            "the name {} is kept for a command's own device: choose another",
+            identity.name
+        );
+        let token = signer.token_for(&topology, identity, expires);
         token.map(|token| web_url.iter().cloned().fold(token, Token::for_browser))
     };
     let tokens = names.iter().cloned().zip(devices).map(sign).collect::<Result<Vec<_>, _>>()?;

@@ -45,6 +45,8 @@ pub(super) type Testament = std::result::Result<Option<Memory>, Epoch>;
 pub struct Reach<'a> {
     pub includes: &'a dyn Fn(Position) -> bool,
     pub frontier: &'a dyn Fn() -> Frontier,
+    /// Whether the cut has every group of a lane as far as a position. It may still lack empty batches.
+    pub is_merged: &'a dyn Fn(Position) -> bool,
 }
 
 /// How far a force has come with the last voters.
@@ -107,6 +109,7 @@ impl Legacy {
     pub fn poll(
         &mut self,
         (scope, charter): (Scope, &Charter),
+        reads_logs: bool,
         is_present: impl Fn(ServerId) -> bool,
         reach: &Reach,
         post: &mut Post,
@@ -128,7 +131,7 @@ impl Legacy {
             return Ok(Gathering::UnderWay);
         }
         let done = Gathering::Done(self.question.promise.next);
-        if fail_point!("force-forgets-the-logs") {
+        if !reads_logs || fail_point!("force-forgets-the-logs") {
             return Ok(done);
         }
         let mark = current.state.mark(scope, charter.writer)?;

@@ -71,6 +71,20 @@ pub(super) fn roll_call(
     })
 }
 
+/// The roll call merges sales on rights that only a lost server's seal proves. Without that they would go into quarantine, and their
+/// refunds would not.
+pub(super) fn check_shut_out(server: ServerId, current: &Current) -> DiskResult<Result<(), OrderRefusal>> {
+    let lost = LostRegion::load(current)?;
+    if !lost.has_lost(server) || lost.stage() == RollStage::Over {
+        return Ok(Ok(()));
+    }
+    let region = lost.region();
+    Ok(Err(OrderRefusal::Unworkable(format!(
+        "the last sales of region {region} still need the seals of server {server}. No server takes it for a peer any more. \
+        Repeat this once `seamline cluster give-up-region {region}` has succeeded, if need be with its flag"
+    ))))
+}
+
 pub(super) fn give_up(next: &mut Placement, region: &str, overview: &Overview) -> Result<(), OrderRefusal> {
     let lost = next.topology.servers_in(region);
     if let Some(server) = lost.iter().find(|server| overview.present.contains_key(server)) {

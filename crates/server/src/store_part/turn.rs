@@ -157,8 +157,11 @@ impl StorePart {
         )?;
         self.collect();
         self.post.probe.enter(Phase::Seams);
-        let reach =
-            Reach { includes: &|batch| self.log.is_in_reach(batch, now), frontier: &|| self.log.reach(now) };
+        let reach = Reach {
+            includes: &|batch| self.log.is_in_reach(batch, now),
+            frontier: &|| self.log.reach(now),
+            is_merged: &|last| self.log.has_groups_through(last, self.state.frontier()),
+        };
         self.placing.force(&reach, &mut self.seams, &current!(self, now))?;
         self.poll_seams(may_decide || self.unfitness().is_some(), now)?;
         self.post.probe.enter(Phase::Cuts);

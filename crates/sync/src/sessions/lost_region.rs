@@ -5,15 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use seamline_cluster::{Absence, Current, LostRegion, OwnKnowledge, Reply, RollStage, SessionId};
+use seamline_cluster::{Absence, Current, LostRegion, OwnKnowledge, Record, Reply, RollStage, SessionId};
 use seamline_core::protocol::{Bar, ToDevice};
 use seamline_core::roll::{Delivery, Memory};
-use seamline_core::{Format, Scope, fail_point};
+use seamline_core::{Format, Identity, Scope, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 
 use super::parking::{Peers, has_parked, is_courier, is_parked};
 use super::{Phase, Session, Sessions};
+use crate::access::acceptances;
 
 #[derive(Default)]
 pub(super) struct RegionRoll {
@@ -42,6 +43,24 @@ pub(super) enum Reception {
     NotYet,
 }
 
+fn merges_nothing(bar: Option<Bar>) -> bool {
+    matches!(bar, Some(Bar::Revoked | Bar::Unproven))
+}
+
+/// A home's roll, with the devices whose groups the region may have accepted from quarantine.
+pub(crate) fn whole_roll(
+    region: &LostRegion,
+    home: Scope,
+    current: &Current,
+) -> Result<Vec<(Identity, Reply)>> {
+    let mut roll = region.roll(home, current)?;
+    for identity in acceptances::unfinished(home, current)? {
+        roll.retain(|(listed, _)| listed.device != identity.device);
+        roll.push((identity, Err(Absence::Accepted)));
+    }
+    Ok(roll)
+}
+
 impl Sessions {
     pub(super) fn reception(&mut self, id: SessionId, current: &Current) -> Result<Reception> {
         let Session { identity, entitlement, link, past, phase: Phase::Waiting(hello), .. } =
@@ -50,9 +69,8 @@ impl Sessions {
             unreachable!("the session is waiting")
         };
         let has_started_over = past.requeued_from.is_some() || !hello.late_runs.is_empty();
-        let merges_nothing = matches!(entitlement.bar, Some(Bar::Revoked | Bar::Unproven));
         if !has_started_over
-            || merges_nothing
+            || merges_nothing(entitlement.bar)
             || is_courier(id)
             || fail_point!("late-till-skips-the-roll-call")
         {
@@ -77,15 +95,19 @@ impl Sessions {
             && (region.awaits(identity.home) || has_parked((identity.home, identity.device), current.state)?))
     }
 
-    /// Call it before a waiting device starts over, and so forgets its last cut.
-    pub(super) fn note_last_cut(&mut self, id: SessionId, current: &Current) -> Result<()> {
-        let Session { identity, phase: Phase::Waiting(hello), .. } = &self.sessions[&id] else {
-            return Ok(());
+    /// Records what a waiting device has seen, which it forgets as it starts over. Returns whether it may do that yet.
+    pub(super) fn note_last_cut(&mut self, id: SessionId, current: &Current) -> Result<bool> {
+        let Session { identity, entitlement, phase: Phase::Waiting(hello), .. } = &self.sessions[&id] else {
+            return Ok(true);
         };
-        let region = &self.lost_history.region;
-        let note =
-            hello.shown.as_ref().and_then(|shown| region.note_of_last_cut(identity, shown.position, current));
-        note.map_or(Ok(()), |note| self.submit_once(note, current))
+        let Some(shown) = hello.shown.as_ref().filter(|_| !merges_nothing(entitlement.bar)) else {
+            return Ok(true);
+        };
+        match self.lost_history.region.record_of(identity, shown.position, current)? {
+            Record::Nothing => Ok(true),
+            Record::Due(group) => self.submit_once(group, current).map(|()| false),
+            Record::AfterTheRollCall => Ok(false),
+        }
     }
 
     pub(super) fn on_delivered(
@@ -142,7 +164,7 @@ impl Sessions {
         let region = self.lost_history.region.clone();
         self.ask_devices(&region, current)?;
         for &home in homes.iter().filter(|&&home| region.awaits(home)) {
-            let roll = region.roll(home, current)?;
+            let roll = whole_roll(&region, home, current)?;
             let awaits_nobody = region.excuses_absent()
                 || roll.iter().all(|(_, reply)| reply.is_ok())
                 || fail_point!("roll-call-awaits-nobody");

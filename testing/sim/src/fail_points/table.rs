@@ -3,10 +3,10 @@
 use super::Guard;
 use crate::scenes::{
     backups, barred_tills, books, bounds, bulk, busy_forgeries, catching_up, censuses, chains, dark_keepers,
-    devices, disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_orders, last_units,
-    latecomers, leads, leases, legacies, lost_cuts, lost_regions, one_run, orders, outboxes, outsiders,
-    patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, returning_sites, schisms,
-    shifts, slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
+    devices, disks, far_hosts, giving_up, goodput, hints, keepers, last_copies, last_notices, last_orders,
+    last_units, latecomers, leads, leases, legacies, lost_cuts, lost_regions, one_run, orders, outboxes,
+    outsiders, patience, pieces, plenty, pruning, rates, rebuilding, recoveries, restocks, returning_sites,
+    schisms, shifts, slow_sites, slowness, standstills, starved_leaders, thin_links, turns, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -108,7 +108,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // One that was put back may have lost what others have seen.
     Guard::scene("put-back-till-answers-for-its-past", giving_up::a_till_that_was_put_back_cannot_answer_for_its_past, &[Alarm]),
     // A site is on the roll until the region's own last word says that it has left,
-    Guard::scene("roll-call-forgets-a-site-that-left", last_orders::a_site_that_was_leaving_is_waited_for_and_sells_again, &[Alarm, Causality]),
+    Guard::scene("roll-call-forgets-a-site-that-left", last_orders::a_site_whose_lost_host_was_replaced_is_waited_for, &[Alarm, Causality]),
     // and comes to a server only once that has said so.
     Guard::scene("newcomer-hosts-before-it-says-so", last_orders::no_site_passes_through_a_region_unrecorded, &[Causality]),
     // A till is left off only for a revocation that still stands,
@@ -125,6 +125,16 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("lost-handover-makes-no-orphan", last_orders::a_site_that_was_leaving_is_waited_for_and_sells_again, &[Progress]),
     // or by an operator.
     Guard::scene("force-awaits-a-lost-handover", last_orders::a_root_whose_last_handover_was_lost_can_be_forced, &[Progress]),
+    // An orphan's force waits until every seam that has kept its quorum is led again,
+    Guard::scene("orphan-outruns-a-surviving-seam", last_notices::a_deal_that_a_surviving_seam_tells_of_late_is_frozen, &[NoOversell]),
+    // and takes nothing from its own logs, which another orphan would take for news.
+    Guard::scene("orphan-emits-from-its-log", last_notices::a_deal_that_only_another_orphans_log_has_is_not_sold_again, &[NoOversell]),
+    // An operator's force waits for the batches in reach.
+    Guard::scene("force-ignores-batches-in-reach", last_notices::a_force_keeps_the_decisions_that_other_members_have, &[Durability]),
+    // A device that has seen a lost cut and was on no roll has the roll called again.
+    Guard::scene("stranger-follows-the-roll-call", last_orders::a_stranger_that_calls_late_has_the_roll_called_again, &[Alarm, Causality]),
+    // The root hears of an acceptance before any host merges it.
+    Guard::scene("acceptance-goes-unrecorded", last_orders::a_till_whose_acceptance_is_lost_is_listed, &[Alarm]),
     // An emptied server takes nothing from another region until a member outside that has no news for it.
     Guard::scene("start-listens-to-a-lost-region", last_orders::an_emptied_server_takes_no_batch_from_a_region_that_was_given_up, &[Soundness]),
 

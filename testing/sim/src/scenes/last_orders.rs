@@ -3,8 +3,8 @@
 //! The table gives each order before the loss, and again during the roll call and after it. Meanwhile a till's last sale is only in
 //! the region, and another has refunded it. The oracle sees to it that no unit sells twice, and that nothing shows before its cause.
 
-use seamline_core::{ServerId, Shape};
-use seamline_server::{Absence, AccessOrder, Order, RollStage, Ruling};
+use seamline_core::{Dot, ServerId, Shape};
+use seamline_server::{Absence, AccessOrder, DeviceAnswer, DeviceCall, Order, Progress, RollStage, Ruling};
 
 use super::far_hosts::three_regions;
 use super::outboxes::sell;
@@ -85,11 +85,11 @@ fn give_up(world: &mut World) -> Verdict {
     give_the_order(world, FIRST)
 }
 
-fn require_till_to_be(world: &mut World, due: Absence) -> Verdict {
+fn require_to_be(world: &mut World, device: usize, due: Absence) -> Verdict {
     world.run_for(ms(30_000))?;
     let absent = absent(world);
-    Rule::Alarm.require(absent.contains(&(TILL, due)), || {
-        format!("{absent:?} are waited for, and not the till as {due:?}")
+    Rule::Alarm.require(absent.contains(&(device, due)), || {
+        format!("{absent:?} are waited for, and not device {device} as {due:?}")
     })
 }
 
@@ -139,7 +139,7 @@ impl Deed {
     }
 }
 
-/// The till sells so many units, one of which the desk refunds, and is then away.
+/// The till sells so many units, all but one of which the desk refunds, and is then away.
 fn trade_last(world: &mut World, item: usize, units: u64) -> Verdict {
     for count in [1, units - 1] {
         world.with_app(TILL, |app| app.insist(item, count))?;
@@ -149,7 +149,7 @@ fn trade_last(world: &mut World, item: usize, units: u64) -> Verdict {
     edit(world, TILL)?;
     world.run_for(ms(1000))?;
     world.take_offline(TILL, FOR_GOOD);
-    world.with_app(DESK, |app| app.refund_sale(0))?;
+    world.with_app(DESK, |app| app.refund_sale(1))?;
     edit(world, DESK)?;
     world.run_for(ms(1000))
 }
@@ -194,7 +194,7 @@ fn play(deed: Deed, uplink: Uplink) -> Verdict {
 
     give_up(world)?;
     world.handhelds[BYSTANDER].offline_until = world.now;
-    require_till_to_be(world, Absence::Silent)?;
+    require_to_be(world, TILL, Absence::Silent)?;
     until_all_are_led(world)?;
     deed.carry_out(world, (BYSTANDER, item), 5000)?;
     buy_what_is_free(world, item)?;
@@ -268,7 +268,7 @@ pub(crate) fn a_reinstated_till_is_waited_for() -> Verdict {
     trade_last(&mut world, 0, SEATS)?;
     rule(&mut world, Ruling::Revoked)?;
     give_up(&mut world)?;
-    require_till_to_be(&mut world, Absence::Revoked)
+    require_to_be(&mut world, TILL, Absence::Revoked)
 }
 
 /// Cuts two of the region's servers off from all others, with every device.
@@ -285,7 +285,7 @@ pub(crate) fn a_till_is_waited_for_if_any_of_its_hosts_missed_its_revocation() -
     trade_last(&mut world, 0, SEATS)?;
     give_up(&mut world)?;
     world.clear_weather();
-    require_till_to_be(&mut world, Absence::Revoked)
+    require_to_be(&mut world, TILL, Absence::Revoked)
 }
 
 /// Server 3 has counted an enrolment elsewhere, and the till's server one that is lost.
@@ -303,7 +303,7 @@ pub(crate) fn one_servers_count_of_enrolments_does_not_excuse_anothers() -> Verd
     world.run_for(ms(1000))?;
     give_up(&mut world)?;
     world.clear_weather();
-    require_till_to_be(&mut world, Absence::Stranger)
+    require_to_be(&mut world, TILL, Absence::Stranger)
 }
 
 /// Server 3 is long dead, and has not counted a later enrolment.
@@ -321,19 +321,103 @@ fn a_dead_hosts_count_of_enrolments_asks_for_no_flag() -> Verdict {
     until_over(&mut world)
 }
 
-/// North is elsewhere before the backlog, and at the loss.
+/// A device enrols and edits in the last moments. The others are away then, so none of them hears of it.
+fn lose_a_stranger() -> Verdict<(World, usize)> {
+    let mut world = staged("north", REGION)?;
+    [TILL, DESK, BYSTANDER].into_iter().for_each(|device| world.take_offline(device, FOR_GOOD));
+    fail_uplink(&mut world, Uplink::Cut);
+    let stranger = world.add_device(scope("north"));
+    world.enrol(stranger)?;
+    world.run_for(ms(3000))?;
+    edit(&mut world, stranger)?;
+    world.run_for(ms(1000))?;
+    lose_the_region(&mut world, FIRST);
+    Ok((world, stranger))
+}
+
+fn give_up_without(world: &mut World, stranger: usize) -> Verdict {
+    world.take_offline(stranger, FOR_GOOD);
+    [TILL, DESK, BYSTANDER].into_iter().for_each(|device| world.handhelds[device].offline_until = world.now);
+    give_the_order(world, FIRST)
+}
+
+#[test]
+fn a_stranger_that_has_parked_is_waited_for() -> Verdict {
+    let (mut world, stranger) = lose_a_stranger()?;
+    edit(&mut world, stranger)?;
+    world.run_for(ms(10_000))?;
+    assert_eq!(world.handhelds[stranger].status(world.now).map(|it| it.unreceived_groups), Some(0));
+    give_up_without(&mut world, stranger)?;
+    require_to_be(&mut world, stranger, Absence::Silent)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_stranger_that_calls_late_has_the_roll_called_again() -> Verdict {
+    let (mut world, stranger) = lose_a_stranger()?;
+    give_up_without(&mut world, stranger)?;
+    until_over(&mut world)?;
+    world.handhelds[stranger].offline_until = world.now;
+    world.run_for(ms(30_000))?;
+    require_to_be(&mut world, stranger, Absence::Stranger)?;
+    world.call(STEWARD, world.plan.topology.root, DeviceCall::ExcuseAbsent(2));
+    until_over(&mut world)?;
+    heal(&mut world)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_whose_acceptance_is_lost_is_listed() -> Verdict {
+    let (mut world, host) = (staged("north", REGION)?, ServerId(1));
+    world.take_offline(TILL, FOR_GOOD);
+    edit(&mut world, TILL)?;
+    rule(&mut world, Ruling::Revoked)?;
+    world.handhelds[TILL].offline_until = world.now;
+    world.run_for(ms(10_000))?;
+    let run = world.quarantine(host, scope("north")).pop().expect("the edit is in quarantine");
+    fail_uplink(&mut world, Uplink::Backlog);
+    let call = DeviceCall::Accept(Dot { writer: run.writer, sequence: run.last });
+    catch_moment(&mut world, "it is accepted", |world| {
+        world.call(host, scope("north"), call.clone()) == Some(DeviceAnswer::Accept(Progress::Agreed))
+    })?;
+    give_up(&mut world)?;
+    require_to_be(&mut world, TILL, Absence::Accepted)
+}
+
+/// The desk builds on an edit of the till, at server 1 if that takes them. North then leaves that server, before the give-up.
+fn edit_at_a_host_that_is_replaced(world: &mut World) -> Verdict {
+    world.take_offline(BYSTANDER, FOR_GOOD);
+    for device in [TILL, DESK] {
+        world.handhelds[device].confined_to = Some(ServerId(1));
+        world.take_offline(device, world.now);
+    }
+    for device in [TILL, DESK] {
+        edit(world, device)?;
+        world.run_for(ms(10_000))?;
+    }
+    world.take_offline(TILL, FOR_GOOD);
+    lose_the_region(world, FIRST);
+    world.clear_weather();
+    Deed::Move([4, 5, 6]).carry_out(world, (DESK, 0), 15_000)?;
+    assert!(!show(world, STEWARD).duties(ServerId(1)).contains(&scope("north")), "north has not left");
+    give_the_order(world, FIRST)?;
+    world.handhelds[BYSTANDER].offline_until = world.now;
+    world.run_for(ms(40_000))?;
+    heal(world)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_site_whose_lost_host_was_replaced_is_waited_for() -> Verdict {
+    let mut world = staged("north", [1, 5, 6])?;
+    fail_uplink(&mut world, Uplink::Cut);
+    edit_at_a_host_that_is_replaced(&mut world)
+}
+
+/// North is elsewhere before the backlog, and at the give-up.
 #[cfg_attr(test, test)]
 pub(crate) fn no_site_passes_through_a_region_unrecorded() -> Verdict {
     let mut world = staged("north", [4, 5, 6])?;
-    world.take_offline(BYSTANDER, FOR_GOOD);
     fail_uplink(&mut world, Uplink::Backlog);
-    Deed::Move(REGION).carry_out(&mut world, (DESK, 0), 15_000)?;
-    trade_last(&mut world, 0, SEATS)?;
-    Deed::Move([4, 5, 6]).carry_out(&mut world, (DESK, 0), 15_000)?;
-    give_up(&mut world)?;
-    world.handhelds[BYSTANDER].offline_until = world.now;
-    world.run_for(ms(40_000))?;
-    heal(&mut world)
+    Deed::Move([1, 5, 6]).carry_out(&mut world, (DESK, 0), 15_000)?;
+    edit_at_a_host_that_is_replaced(&mut world)
 }
 
 /// The root cannot order the give-up until it is forced.

@@ -33,7 +33,7 @@ const MERGING: &str = "No more devices are waited for. Their edits are merged on
     have a copy. If servers are gone for good and cannot be replaced, run this with --accept-selling-twice --accept-losing-edits: edits \
     may then show before their causes.";
 const FROZEN: &str = "The stock that its seams had is frozen. Check it against the payments of any till that is listed above, and \
-    then run `seamline release-frozen`.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each.";
+    then run `seamline release-frozen`.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each, once no device is waited for.";
 
 pub async fn give_up_region(
     operator: &mut Operator<'_>,
@@ -61,8 +61,9 @@ pub async fn give_up_region(
         until_frozen(operator, scope).await?;
     }
     say!(operator, "Its scopes serve. {FROZEN}");
-    let is_final =
-        |(_, absence): &(_, Absence)| matches!(absence, Absence::Gap | Absence::PutBack | Absence::Stranger);
+    let is_final = |(_, absence): &(_, Absence)| {
+        matches!(absence, Absence::Gap | Absence::PutBack | Absence::Stranger | Absence::Accepted)
+    };
     let advice = if absent.iter().flatten().any(is_final) {
         CANNOT_END
     } else if absent.iter().flatten().any(|(_, absence)| *absence == Absence::Revoked) {
@@ -156,7 +157,7 @@ async fn until_frozen(operator: &mut Operator<'_>, scope: Scope) -> Result<()> {
         if began_at.elapsed() >= CALLING_TIME && !std::mem::replace(&mut has_explained, true) {
             say!(
                 operator,
-                "The seam of {scope} is still freezing its stock, or waits for a server that is not running."
+                "The seam of {scope} is still freezing its stock, or waits for a server that is not running, or for another seam that has no leader."
             );
         }
         sleep(LOOK_INTERVAL).await;

@@ -309,8 +309,7 @@ impl Sessions {
         history.judge_witnesses(census.as_ref(), &mut self.uploads.clerk, current)?;
         history.find_missed_cuts(census.as_ref(), (&mut self.uploads.clerk, &mut self.outbox), current)?;
         for (id, device) in bereft {
-            if self.lost_history.may_start_over(device, current)? {
-                self.note_last_cut(id, current)?;
+            if self.lost_history.may_start_over(device, current)? && self.note_last_cut(id, current)? {
                 self.start_over(id, current);
             }
         }
