@@ -176,6 +176,8 @@ def replace_an_older_backup(release, restores):
         cluster.must("backup", "tuesday")
         cluster.install()
         cluster.restore("tuesday")
+    if release == OLD:
+        cluster.recovery("--accept-losing-edits")  # Such a backup has no roll, and one that is taken during a recovery is short.
     ran = cluster.command("backup", "monday")
     expect(ran.worked, ran.said)
 

@@ -1,5 +1,6 @@
 """A sale and a refund have receipts, and are stranded in each way that there is. Nobody may then say "all" or "none"."""
 
+import re
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -12,12 +13,12 @@ from pytest import mark
 
 CAP = line("cap", scope="tour")
 SPARE = 10
+REASON = re.compile("silent|parked|recover|no server could enrol")
 COMMANDS: dict[str, tuple[str, ...]] = {
     "export": ("export", "north", "--orders", "orders.jsonl"),
     "archive": ("archive", "fri.archive", *FRIDAY),
     "erase": ("erase", "--matching", "name=Ada"),
     "release": ("cluster", "release", "north/lost", FLAG),
-    "release-frozen": ("release-frozen", FLAG),
     "remove-row": ("cluster", "remove-row", "north", "nothing"),
 }
 
@@ -93,7 +94,8 @@ def in_a_recovery(cluster: Cluster, desk: Device, trade: Trade) -> Mend:
     trade()
     desk.offline()
     cluster.restore(backup)
-    return desk.online
+    # The revoked till's hold needs the flag.
+    return lambda: (desk.online(), cluster.accept_losses("north/lost", "lost"))
 
 
 @mark.fixed("stranded-receipts")
@@ -124,12 +126,13 @@ def test_nobody_takes_what_is_not_here_for_what_is_nowhere(strand: Callable[[Clu
     pending = office.offline().pend(3, CAP)
     office.online()
     remote = cluster.network.proxy("remote")
-    with ThreadPoolExecutor(len(COMMANDS) + 1) as pool:
+    with ThreadPoolExecutor(len(COMMANDS) + 2) as pool:
         commands = {name: pool.submit(cluster.command, *words, *remote) for name, words in COMMANDS.items()}
+        commands["release-frozen"] = pool.submit(cluster.command, "release-frozen", FLAG)
         backup = pool.submit(cluster.command, "backup", "later.backup", *remote)
         customer = result(office.offer(4, CAP, wait_ms=3000))
         takings = office.attempt("takings", day="fri", site="north", timeout_ms=10_000)
-    wrong = [name for name, command in commands.items() if command.result().worked]
+    wrong = [name for name, command in commands.items() if command.result().worked or not REASON.search(command.result().said)]
     wrong += ["backup"] if backup.result().worked and "SHORT" not in backup.result().said else []
     wrong += ["a customer"] if customer == "sold_out" else []
     wrong += ["takings"] if "error" not in takings and not takings.get("short") else []
@@ -144,3 +147,23 @@ def test_nobody_takes_what_is_not_here_for_what_is_nowhere(strand: Callable[[Clu
     expect(outcome == ("none_now" if strand is in_a_recovery else "confirmed"), f"a pending sale of the refunded cap ends as {outcome}")
     expect(eventually(lambda: office.attempt("takings", day="fri", site="north").get("short") is False, 60, 1), "takings stay short")
     expect(office.ask("takings", day="fri", site="north")["total"] == BEER["price"], "whole takings lack a payment")
+
+
+@mark.fixed("stranded-receipts")
+@mark.parametrize("is_restored", [False, True], ids=["roll_call", "recovery"])
+def test_a_gateway_that_starts_while_it_is_waited_for_delivers_and_then_sells(is_restored: bool) -> None:
+    """Its start may take a census, which waits for every device."""
+    cluster = nine_servers(is_proxied=True)
+    gateway = cluster.gateway()
+    backup = cluster.backup()
+    first = gateway.sell(1, BEER)["sale"]
+    gateway.stop()
+    if is_restored:
+        cluster.restore(backup)
+    else:
+        lose_region(cluster)
+        until(lambda: "north/web" in cluster.command(*GIVE_UP).said, 1)
+    gateway.start()
+    second = gateway.sell(2, BEER)["sale"]
+    expect(eventually(lambda: cluster.command(*COMMANDS["export"]).worked, 60, 1), "the wait for a running gateway does not end")
+    expect(cluster.confirmed() == {first, second}, "a sale of the gateway is lost")

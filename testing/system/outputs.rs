@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::process::Command;
 
 use crate::harness::*;
-use crate::restoring::{found, restore_with};
+use crate::restoring::{found, restore_with, wait_for_nobody};
 
 const BACKUP: (&str, &str) = ("backup", "{} --cluster .");
 const EXPORT: (&str, &str) = ("export", "north --orders {} --cluster .");
@@ -122,6 +122,9 @@ async fn after_a_restore_a_backup_replaces_those_that_were_restored_and_no_later
     drop(till);
     restore_with(&mut cluster, 3, "old", "").await;
     found(&mut cluster, &[1, 2, 3]).await;
+    // Until the recovery ends, a backup is short and replaces none.
+    assert_refused(&cluster, write_to(&cluster, BACKUP, "backup.bin"), "backup.bin").await;
+    wait_for_nobody(&cluster).await;
     assert_refused(&cluster, write_to(&cluster, BACKUP, "later"), "later").await;
     for earlier in ["backup", "backup.bin"] {
         output_of(&mut write_to(&cluster, BACKUP, earlier)).await;

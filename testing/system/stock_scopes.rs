@@ -146,7 +146,9 @@ async fn an_item_stays_with_its_stock_scope_while_that_is_moved_and_forced_and_o
     }
     // Two silent voters may still be deciding.
     ada.until(spend("final", 1), json!({ "reason": "none_now" })).await;
+    // One would not do: it may have lost a refund that the other has.
     cluster.restart(5);
+    cluster.restart(6);
     ada.until(spend("final", 1), json!({ "reason": "sold_out" })).await;
 }
 

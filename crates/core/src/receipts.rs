@@ -43,7 +43,9 @@ pub enum Shortfall {
     #[error("servers {} are in touch, but have yet to merge edits that were parked while a region was down", list(.0))]
     Parked(Vec<ServerId>),
     /// What only that region had received is now on devices alone. Since format 37.
-    #[error("{scope} waits for the devices of region {region}, which may have its last sales and refunds")]
+    #[error(
+        "{scope} waits for the devices of region {region}, which may have sales and refunds that are neither merged nor parked"
+    )]
     #[allow(missing_docs, reason = "the message explains them")]
     RollCall { scope: Scope, region: String },
     /// So is what was received after the backup. It is given last, so the cut has all that any server has. Since format 37.

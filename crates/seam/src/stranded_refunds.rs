@@ -55,7 +55,10 @@ impl StrandedRefunds {
 
     /// Whether a refund of any item may have a receipt, and be in no cut of this server.
     pub fn may_be_any(&self) -> bool {
-        self.censuses.is_empty() && !fail_point!("sold-out-needs-no-census")
+        // A census would hide the second bug within a second, and no scene forces and restocks so soon.
+        self.censuses.is_empty()
+            && !fail_point!("sold-out-needs-no-census")
+            && !fail_point!("force-restocks-unheard")
     }
 
     /// Whether every refund that had a receipt at some moment has been passed on by now, or told of.

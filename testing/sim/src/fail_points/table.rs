@@ -32,7 +32,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A courier takes a gap for lost history only after a census.
     Guard::scene("courier-skips-without-a-census", censuses::a_parked_sale_waits_for_an_earlier_one_that_is_on_a_silent_server, &[Causality]),
     // A census waits for no empty batch.
-    Guard::scene("census-awaits-empty-batches", censuses::thirty_quiet_servers_keep_their_censuses_going_and_seal_nothing, &[Quiet]),
+    Guard::scene("census-awaits-empty-batches", censuses::thirty_quiet_servers_keep_their_censuses_going_and_stay_quiet, &[Quiet]),
 
     // == A region that is down ==
     // A device that gets nowhere with its hosts calls its far host.
@@ -718,7 +718,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A backup brings each site's snapshot to the cut of the root's.
     Guard::seeds("backup-of-several-cuts", General, &[Causality, Exactness]),
     // A backup's cut includes all that the members' logs held when it began.
-    Guard::scene("backup-of-any-cut", backups::a_backup_from_a_host_that_lags_has_every_receipt, &[Durability]),
+    Guard::scene("backup-of-any-cut", censuses::no_census_passes_behind_a_backlog, &[Durability]),
     // A backup fails if two members are silent.
     Guard::scene("backup-ignores-silent-pair", backups::no_backup_is_taken_of_one_side_of_a_partition, &[Durability]),
     // Only a server that serves gives a snapshot.

@@ -34,8 +34,8 @@ fn back_up_and_restore(world: &mut World) -> Verdict {
 }
 
 /// One of the site's hosts is far away, so its cut is always some receipts behind.
-#[cfg_attr(test, test)]
-pub(crate) fn a_backup_from_a_host_that_lags_has_every_receipt() -> Verdict {
+#[test]
+fn a_backup_from_a_host_that_lags_has_every_receipt() -> Verdict {
     // The hosts that a backup reads are drawn, and only few draws take a lagging one for every scope.
     (0..64).try_for_each(|seed| {
         let mut plan = one_site(5, 1);

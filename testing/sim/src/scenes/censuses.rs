@@ -102,7 +102,14 @@ fn require_no_census(world: &mut World, server: ServerId, whose: Whose) -> Verdi
         verdict.is_some()
     })?;
     Rule::Durability
-        .require(verdict == Some(false), || format!("a census of {whose:?} lacks a received sale"))
+        .require(verdict == Some(false), || format!("a census of {whose:?} lacks a received group"))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn no_census_passes_behind_a_backlog() -> Verdict {
+    let mut world = sold_out()?;
+    refund_behind_a_backlog(&mut world)?;
+    require_no_census(&mut world, ServerId(1), Whose::Anyone)
 }
 
 #[cfg_attr(test, test)]
@@ -149,15 +156,21 @@ pub(crate) fn a_salvaged_till_delivers_to_the_recovery_that_waits_for_it() -> Ve
     world.run_for(ms(2000))?;
     let records = records(&world);
     salvage(&mut world, records, "sale/6/")?;
+    world.handhelds[TILL].memory.was_restored = true;
     go_online(&mut world);
-    until_received(&mut world)
+    world.run_for(ms(3000))?;
+    let left = world.handhelds[TILL].status(world.now).expect("the app is running").unreceived_groups;
+    Rule::Progress.require(left == 0, || format!("{left} groups wait for the recovery that waits for them"))
 }
 
 /// Only the far host and one neighbour have the second and third of three parked sales. The far host loses its disk while that
-/// neighbour is down. The region is back after 20 s.
+/// neighbour is down. The region is still cut off.
 fn with_an_emptied_far_host() -> Verdict<World> {
     let mut world = stage(three_regions(1), 0)?;
-    world.darken(ServerId(1), ms(20_000));
+    let (region, rest) = (ids(&[1, 2, 3]), ids(&[4, 5, 6, 7, 8, 9]));
+    world.links.divide(&region, &rest, false, FOR_GOOD);
+    world.handhelds[TILL].confined_to = Some(FAR_HOST);
+    world.take_offline(TILL, world.now);
     sell(&mut world, 0..1, 20)?;
     until_received(&mut world)?;
     world.links.divide(&ids(&[4, 5]), &ids(&[1, 2, 3, 6, 7, 8, 9]), false, FOR_GOOD);
@@ -166,6 +179,7 @@ fn with_an_emptied_far_host() -> Verdict<World> {
     world.stop_server(ServerId(5), FOR_GOOD);
     world.replace_disk(FAR_HOST, Volumes::default(), ms(100));
     world.links.rejoin();
+    world.links.divide(&region, &rest, false, FOR_GOOD);
     Ok(world)
 }
 
@@ -173,6 +187,7 @@ fn with_an_emptied_far_host() -> Verdict<World> {
 pub(crate) fn an_emptied_far_host_keeps_its_notice_open_for_a_silent_neighbour() -> Verdict {
     let mut world = with_an_emptied_far_host()?;
     world.wipe_device(TILL, FOR_GOOD);
+    world.links.rejoin();
     world.run_for(ms(40_000))?;
     require_no_census(&mut world, ServerId(1), Whose::DevicesOf(scope("north")))?;
     heal(&mut world)?;
@@ -185,6 +200,7 @@ pub(crate) fn a_parked_sale_waits_for_an_earlier_one_that_is_on_a_silent_server(
     sell(&mut world, 3..4, 20)?;
     until_received(&mut world)?;
     world.wipe_device(TILL, FOR_GOOD);
+    world.links.rejoin();
     world.run_for(ms(40_000))?;
     let rows = world.inspect(ServerId(1), scope("north"))?;
     let is_in_order = rows.contains_key("sale/1/") || !rows.contains_key("sale/3/");
@@ -194,7 +210,7 @@ pub(crate) fn a_parked_sale_waits_for_an_earlier_one_that_is_on_a_silent_server(
 }
 
 #[cfg_attr(test, test)]
-pub(crate) fn thirty_quiet_servers_keep_their_censuses_going_and_seal_nothing() -> Verdict {
+pub(crate) fn thirty_quiet_servers_keep_their_censuses_going_and_stay_quiet() -> Verdict {
     let mut plan = Plan { stock: vec![Stock::new(0, scope("root"), false, 1)], ..Plan::calm(1) };
     let info =
         |id: u16| ServerInfo { address: format!("server-{id}"), region: format!("region-{}", (id - 1) / 3) };
@@ -214,7 +230,8 @@ pub(crate) fn thirty_quiet_servers_keep_their_censuses_going_and_seal_nothing() 
     world.links.take_traffic();
     world.run_for(ms(10_000))?;
     let (batches, traffic) = (sealed(&world) - before, world.links.take_traffic());
-    Rule::Quiet.require(batches == 0, || format!("a cluster at rest has sealed {batches} batches"))?;
+    // Each seals one when the floor rises. One for each round would be 300.
+    Rule::Quiet.require(batches <= 2 * 30, || format!("a cluster at rest has sealed {batches} batches"))?;
     // Censuses are 0.8 kB of 5.4.
     let bytes_per_s = traffic.total_bytes / (30 * 10);
     Rule::Quiet

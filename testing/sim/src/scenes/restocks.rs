@@ -53,7 +53,32 @@ fn restock(world: &mut World) -> Verdict {
 #[cfg_attr(test, test)]
 pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Verdict {
     // Until the till's server has heard a voter again, it may refuse claims itself.
-    [ms(7900), ms(8400)].into_iter().try_for_each(ask_a_replaced_leader)
+    [ms(7900), ms(8400)].into_iter().try_for_each(ask_a_replaced_leader)?;
+    (7800..8300).step_by(100).map(ms).try_for_each(ask_while_the_census_stands)
+}
+
+/// The same through another server, which hears the south until just before the new stock.
+fn ask_while_the_census_stands(asked_after: Duration) -> Verdict {
+    let (mut world, old) = (sold_out(&[1, 4, 5])?, ServerId(1));
+    for (device, server) in [(0, 2), (1, 6)] {
+        world.handhelds[device].confined_to = Some(ServerId(server));
+        world.take_offline(device, world.now);
+    }
+    world.run_for(ms(3000))?;
+    catch_moment(&mut world, "the north has the lead", |world| {
+        show(world, old).leader(scope("root")) == Some(old)
+    })?;
+    world.links.divide(&[old], &ids(&[2, 3, 4, 5, 6]), false, FOR_GOOD);
+    let began = world.now;
+    machine(&mut world, old).paused_until = began + ms(8000);
+    world.run_for(ms(7500))?;
+    world.links.rejoin();
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6]), false, FOR_GOOD);
+    restock(&mut world)?;
+    world.run_for((began + asked_after).saturating_sub(world.now))?;
+    ask(&mut world).map(drop)?;
+    heal(&mut world)?;
+    audit(&mut world, false)
 }
 
 /// The leader goes on after 8 s.
