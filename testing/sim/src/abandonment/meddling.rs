@@ -63,9 +63,16 @@ fn note_move(world: &mut World, scope: Scope, hosts: &[ServerId], doomed: [Serve
 /// The roll call may be waiting for a device that is revoked. Every order has first had time to spread.
 pub(super) fn reinstate_all(world: &mut World) -> Verdict {
     world.run_for(SPREAD_TIME_MAX)?;
-    let revoked = world.give_order(world.plan.steward, &Order::Show).map(|it| it.placement.topology.revoked);
-    revoked
-        .iter()
-        .flat_map(|all| all.iter())
-        .try_for_each(|&device| insist(world, |world| world.rule_on(device, Ruling::Reinstated(0))))
+    insist(world, |world| {
+        let Some(overview) = world.give_order(world.plan.steward, &Order::Show) else {
+            return Some("no steward".into());
+        };
+        let Some(&device) = overview.placement.topology.revoked.iter().next() else {
+            let is_known = overview.absent.is_empty() && overview.is_common_knowledge();
+            return (!is_known).then(|| "some member never hears of the reinstatements".into());
+        };
+        world
+            .give_order(world.plan.steward, &Order::Access(AccessOrder::Rule(device, Ruling::Reinstated(0))));
+        Some(format!("{device} is never reinstated"))
+    })
 }
