@@ -10,4 +10,4 @@
 
 One case is left. If the backup has a day's first archive and lacks its second, a lost sale of the second stays unmarked. Neither the feed nor the tables know which archive took a sale.
 
-**Test.** `N21` in `test_warehouse_losses.py`.
+**Test.** `N21` in `test_warehouse_losses.py`, and `N21-second` for what is left.

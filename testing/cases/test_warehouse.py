@@ -168,7 +168,8 @@ def test_a_reset_marks_the_sales_that_a_restore_lost():
     run(*words(postgres, feed(cluster)), "--once").must()
     assert postgres.rows("SELECT sum(total) FROM seamline.takings") == [[500]]
     for table in ("orders", "lines", "payments"):
-        assert postgres.rows(f"SELECT sale LIKE '%/lost~%' AS is_it, lost FROM seamline.{table} ORDER BY 1") == [[False, False], [True, True]]
+        marks = postgres.rows(f"SELECT sale LIKE '%/lost~%' AS is_it, lost FROM seamline.{table} ORDER BY 1")
+        assert marks == [[False, False], [True, True]]
 
 
 def test_mistakes_end_the_follower_with_their_reason():

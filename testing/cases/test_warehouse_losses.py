@@ -2,7 +2,7 @@
 
 import shutil
 
-from cases.rig import BEER, FRIDAY, Cluster, Gateway, eventually, expect, run, seat, until
+from cases.rig import BEER, CONTROL, FRIDAY, Cluster, Gateway, eventually, expect, run, seat, until
 from cases.rig.postgres import Postgres
 from cases.rig.warehouse import execute, total
 from cases.test_warehouse import feed, follow, words
@@ -89,6 +89,28 @@ def test_a_mark_goes_when_a_late_till_brings_its_sale_back() -> None:
     until(lambda: total(postgres) == 500, 0.5)
     for table in ("orders", "lines", "payments"):
         assert postgres.rows(f"SELECT lost FROM seamline.{table}") == [[False]]
+
+
+@mark.bug("N21-second")
+def test_a_lost_sale_of_a_days_second_archive_is_marked() -> None:
+    cluster = Cluster()
+    postgres, till, gateway = Postgres(cluster.network.host), cluster.device("till"), feed(cluster)
+    till.sell("kept", BEER)
+    till.sync()
+    catch_up(postgres, gateway)
+    cluster.must("archive", "first.archive", *FRIDAY)
+    backup = cluster.backup()
+    till.sell("gone", BEER)
+    till.sync().close()
+    catch_up(postgres, gateway)
+    if not CONTROL:
+        cluster.must("archive", "second.archive", *FRIDAY)
+    catch_up(postgres, gateway)
+
+    cluster.restore(backup)
+    cluster.accept_losses("till")
+    catch_up(postgres, gateway)
+    expect(total(postgres) == 500, f"the servers count 500, and the warehouse {total(postgres)}")
 
 
 def test_a_pending_sale_that_settles_has_lost_nothing() -> None:
