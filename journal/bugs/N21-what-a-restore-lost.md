@@ -8,6 +8,6 @@
 
 **Fix.** Rows are marked `lost`, and leave `takings`. The mark goes if a late till brings the sale back. When a day is unarchived, or the gateway's days change, the warehouse reads the whole site again, and marks what is missing. The stream lists `lost_payments` of archived sales.
 
-One case is left. If the backup has a day's first archive and lacks its second, a lost sale of the second stays unmarked. Neither the feed nor the tables know which archive took a sale.
+That left a backup which has a day's first archive and lacks its second. So the feed keeps the keys of later archives, and reports those that do not come back. It cannot if its file was lost, or it did not see which archive took a sale. That day then has `may_lack_sales`.
 
-**Test.** `N21` in `test_warehouse_losses.py`, and `N21-second` for what is left.
+**Test.** `N21` in `test_warehouse_losses.py`.

@@ -11,4 +11,4 @@
 
 **The choice.** The row's lock and the token keep the tables right. A lease of 15 s, held by the *gateway*, only keeps a second gateway from causing resets. So a restart resumes at once, and two copies on one gateway take turns. Renewing the lease every 5 s is also what finds a failover.
 
-**What it costs.** Three more statements in a step, and one small write every 5 s for each quiet site. A new gateway waits up to 15 s for its site. None of that was measured.
+**What it costs.** Three more statements in a step, and one small write every 5 s for each quiet site. A new gateway waits up to 15 s for its site. A first reading of 30,000 sales took 3.0 and 4.0 s, against 3.3 and 3.8 s before, on a busy machine.

@@ -91,7 +91,7 @@ def test_a_mark_goes_when_a_late_till_brings_its_sale_back() -> None:
         assert postgres.rows(f"SELECT lost FROM seamline.{table}") == [[False]]
 
 
-@mark.bug("N21-second")
+@mark.fixed("N21")
 def test_a_lost_sale_of_a_days_second_archive_is_marked() -> None:
     cluster = Cluster()
     postgres, till, gateway = Postgres(cluster.network.host), cluster.device("till"), feed(cluster)
@@ -99,6 +99,8 @@ def test_a_lost_sale_of_a_days_second_archive_is_marked() -> None:
     till.sync()
     catch_up(postgres, gateway)
     cluster.must("archive", "first.archive", *FRIDAY)
+    till.sell("back", BEER)
+    till.sync()
     backup = cluster.backup()
     till.sell("gone", BEER)
     till.sync().close()
@@ -110,7 +112,8 @@ def test_a_lost_sale_of_a_days_second_archive_is_marked() -> None:
     cluster.restore(backup)
     cluster.accept_losses("till")
     catch_up(postgres, gateway)
-    expect(total(postgres) == 500, f"the servers count 500, and the warehouse {total(postgres)}")
+    expect(total(postgres) == 1000, f"the servers count 1000, and the warehouse {total(postgres)}")
+    assert lost(postgres, "orders") == lost(postgres, "payments") == ["gone"]
 
 
 def test_a_pending_sale_that_settles_has_lost_nothing() -> None:

@@ -31,6 +31,7 @@ use seamline_tickets::{Books, Roster, may_be_erased};
 
 use super::delivery::{Delivery, Spool};
 use super::followed::Followed;
+use super::later_archives::LaterArchives;
 use super::snapshot::{self, Snapshot};
 
 const SCHEMA: &str = "
@@ -45,6 +46,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS home (scope TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS unfollowed (day TEXT PRIMARY KEY, number INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS lost_payments (key TEXT PRIMARY KEY, row BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS put_away (key TEXT PRIMARY KEY, archive TEXT NOT NULL, row BLOB);
     -- SQLite has no checksums, but its check compares each table with its indexes.
     CREATE INDEX IF NOT EXISTS tills_again ON tills (tag, name);
     CREATE INDEX IF NOT EXISTS unfollowed_again ON unfollowed (number);
@@ -162,6 +164,8 @@ impl Feed {
     fn write(&mut self, delivery: &impl Delivery, mut tills: BTreeSet<(String, String)>) -> Result<()> {
         let next = Position { number: self.position.number + 1, ..self.position };
         let mut archived = self.archived_by(delivery, next)?;
+        let days = BTreeSet::from_iter(archived.keys().filter_map(|marker| Books::day_of(marker)));
+        let later = LaterArchives::of(&self.database, self.scope, days.into_iter(), delivery)?;
         let transaction = self.database.transaction()?;
         for marker in archived.keys() {
             // Followers must be sent it, even if it is unchanged.
@@ -171,6 +175,7 @@ impl Feed {
             if row.is_empty()
                 && let Some(last_number) = marker_for(key).and_then(|marker| archived.get_mut(&marker))
             {
+                later.note(&transaction, key)?;
                 let mut deletion =
                     transaction.prepare_cached("DELETE FROM rows WHERE key = ?1 RETURNING number")?;
                 if let Some(number) = deletion.query_row([key], |row| row.get(0)).optional()? {
@@ -204,6 +209,9 @@ impl Feed {
             is_purge_due |= may_be_erased(entry);
             Ok(())
         })?;
+        if delivery.is_reset() {
+            LaterArchives::show_losses(&transaction, &self.followed, next.number)?;
+        }
         for (marker, number) in archived {
             transaction.execute(NOTE_FORGOTTEN, params![marker, number])?;
         }

@@ -11,7 +11,7 @@
 //! | `problem` | errors, as HTTP has them |
 //! | `monitoring` | health, readiness and metrics |
 //! | `once`, `turns`, `refusals`, `owners`, `folder` | idempotency keys, and which gateway and which copy of it has each |
-//! | `delivery`, `followed`, `feed`, `snapshot`, `changes`, `events` | the record of what has changed, and the stream that is read from it |
+//! | `delivery`, `followed`, `feed`, `later_archives`, `snapshot`, `changes`, `events` | the record of what has changed, and the stream that is read from it |
 
 mod after_sale;
 mod bearer;
@@ -24,6 +24,7 @@ mod events;
 mod feed;
 mod folder;
 mod followed;
+mod later_archives;
 mod monitoring;
 mod once;
 mod owners;

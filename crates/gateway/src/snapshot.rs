@@ -164,10 +164,7 @@ impl<'a> Snapshot<'a> {
 
     /// The rows that there are now under a prefix.
     pub fn scan(&self, prefix: &str) -> Result<Vec<Entry>> {
-        // No UTF-8 has the byte FF, so this comes after every key with the prefix.
-        let mut entries = select(&self.database, self.scope, "key >= ?1 AND key < ?1 || x'ff'", [prefix])?;
-        entries.retain(|entry| !entry.is_removed());
-        Ok(entries)
+        scan(&self.database, self.scope, prefix)
     }
 
     /// An empty one if there is none.
@@ -179,6 +176,14 @@ impl<'a> Snapshot<'a> {
         let query = "SELECT 1 FROM runs WHERE run = ?1 AND last_number >= ?2";
         Ok(self.database.prepare_cached(query)?.query_row([run, number], |_| Ok(())).optional()?.is_some())
     }
+}
+
+/// The rows that there are under a prefix.
+pub fn scan(database: &Connection, scope: Scope, prefix: &str) -> Result<Vec<Entry>> {
+    // No UTF-8 has the byte FF, so this comes after every key with the prefix.
+    let mut entries = select(database, scope, "key >= ?1 AND key < ?1 || x'ff'", [prefix])?;
+    entries.retain(|entry| !entry.is_removed());
+    Ok(entries)
 }
 
 /// An empty one if there is none.
