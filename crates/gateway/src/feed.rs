@@ -215,22 +215,7 @@ impl Feed {
         for (marker, number) in archived {
             transaction.execute(NOTE_FORGOTTEN, params![marker, number])?;
         }
-        let mut roster = Cow::Borrowed(&*self.roster);
-        for (tag, name) in tills {
-            if !roster.has_named(&tag, &name) {
-                transaction.execute("INSERT INTO tills VALUES (?1, ?2)", [&tag, &name])?;
-                roster.to_mut().add(tag, name);
-            }
-        }
-        let grown = if let Cow::Owned(grown) = roster { Some(grown) } else { None };
-        if let Some(grown) = &grown {
-            let ledger = Books { site: self.scope, day: None }.ledger().prefix;
-            for (tag, name) in grown.devices() {
-                if grown.name(tag, name.to_owned()) != self.roster.name(tag, name.to_owned()) {
-                    transaction.execute(RENUMBER_ROWS_OF_TAG, params![ledger, tag, next.number])?;
-                }
-            }
-        }
+        let grown = grow_roster(&transaction, (self.scope, &self.roster), tills, next.number)?;
         transaction.execute("REPLACE INTO runs VALUES (?1, ?2)", [next.run, next.number])?;
         transaction.commit()?;
         self.position = next;
@@ -308,6 +293,32 @@ impl FromStr for Position {
         };
         token.split_once('-').and_then(parse).ok_or("that is not a resume token: use the `token` of an event")
     }
+}
+
+/// Returns a site's roster with some more tills, if any is new. The payments of those whose names change get a new number.
+fn grow_roster(
+    transaction: &Transaction<'_>,
+    (site, known): (Scope, &Roster),
+    tills: BTreeSet<(String, String)>,
+    number: i64,
+) -> Result<Option<Roster>> {
+    let mut roster = Cow::Borrowed(known);
+    for (tag, name) in tills {
+        if !roster.has_named(&tag, &name) {
+            transaction.execute("INSERT INTO tills VALUES (?1, ?2)", [&tag, &name])?;
+            roster.to_mut().add(tag, name);
+        }
+    }
+    let grown = if let Cow::Owned(grown) = roster { Some(grown) } else { None };
+    if let Some(grown) = &grown {
+        let ledger = Books { site, day: None }.ledger().prefix;
+        for (tag, name) in grown.devices() {
+            if grown.name(tag, name.to_owned()) != known.name(tag, name.to_owned()) {
+                transaction.execute(RENUMBER_ROWS_OF_TAG, params![ledger, tag, number])?;
+            }
+        }
+    }
+    Ok(grown)
 }
 
 /// Keeps what a follower must be told of a row that is about to be emptied, and that no archive has taken.
