@@ -131,7 +131,7 @@ def test_a_pending_sale_waits_for_a_held_up_refund_although_its_server_has_resta
 
 @mark.fixed("reading-6")
 def test_the_order_of_a_sale_that_was_declined_as_closed_says_so():
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     office, till = cluster.office(arena=ROW), cluster.device("till")
     sale = till.sync().offline().pend(1, seat("A1"), customer={"name": "Ada"})
     office.ask("set_item", item="arena", closed=True)

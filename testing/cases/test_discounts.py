@@ -87,7 +87,7 @@ def test_refunds_that_an_earlier_release_made_at_full_price_are_allowed_for() ->
 
 @mark.fixed("discount-3")
 def test_a_downgrade_by_an_earlier_release_is_allowed_for_in_an_order_that_paid_out() -> None:
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     desk = cluster.device("supervisor", "desk")
     earlier = desk if CONTROL else cluster.device("supervisor", "earlier", binary=V35)
     sale = desk.sell(1, line("water", price=300, unlimited=True), line("cup", price=-200, count=3, unlimited=True))["sale"]

@@ -357,7 +357,7 @@ def scan_after_an_undone_refund(nearby_since):
     desk.ask("refund", sale=ticket["sale"])
     sync(desk, gate)
     desk.close().options = nearby
-    cluster.go_back(backup)
+    (cluster.go_back_at_format_35 if desk.binary == V35 else cluster.go_back)(backup)
     sync(gate.sync(), desk.open())
     until(lambda: CONTROL or gate.status("neighbours"))
     time.sleep(3)  # Hints travel.

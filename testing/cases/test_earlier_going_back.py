@@ -4,7 +4,7 @@ import shutil
 
 from pytest import mark
 
-from cases.rig import BEER, NEW, V35, Cluster, eventually, expect
+from cases.rig import BEER, NEW, V35, Cluster, eventually, expect, until
 
 
 @mark.parametrize("app", [V35, NEW], ids=["old-app", "updated-app"])
@@ -26,7 +26,11 @@ def test_a_till_that_slept_through_going_back_delivers_only_its_outbox(app, is_r
     awake.sync()
     if is_restored_again:
         cluster.restore(backup)
-    expect(till.open().syncs(), f"the till does not sync: {till.status('last_error')}")
+    till.open()
+    if is_restored_again and app == V35:
+        until(till.is_told_to_update)
+        till.update()
+    expect(till.syncs(), f"the till does not sync: {till.status('last_error')}")
     expect(eventually(lambda: cluster.confirmed() == kept, 30, 1), f"the books have {cluster.confirmed()}")
     expect(eventually(lambda: not cluster.alarms(), 30, 1), f"the alarms are {cluster.alarms()}")
 

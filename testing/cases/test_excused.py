@@ -45,7 +45,7 @@ def test_a_till_whose_sale_an_earlier_release_accepted_after_the_backup_is_on_th
     assert desk.syncs()
     cluster.binary = NEW
     cluster.restore(backup)
-    expect_no_refund_alone(cluster, desk, sale)
+    expect_no_refund_alone(cluster, desk.update(), sale)
 
 
 @mark.fixed("minutes-4-writer")

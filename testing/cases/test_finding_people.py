@@ -109,7 +109,7 @@ def test_an_erasure_spares_the_note_of_a_desk_that_synced_after_it_and_binds_no_
 @mark.fixed("unseen-3")
 @mark.parametrize("earlier", ["servers", "eraser"])
 def test_an_erasure_spares_a_later_note_beside_programs_that_know_no_datelines(earlier):
-    cluster = Cluster(binary=V35 if earlier == "servers" else NEW)
+    cluster = Cluster(binary=V35) if earlier == "servers" else Cluster.at_format_35()
     clock = () if CONTROL else shifted_clock("+1h")
     eraser = cluster.device("supervisor", "eraser", binary=V35 if earlier == "eraser" else NEW, under=clock)
     desk = cluster.device("supervisor", "desk", binary=NEW)

@@ -229,7 +229,8 @@ def test_with_two_dead_it_says_none_now_until_they_are_shut_out(dead):
 @mark.parametrize(("stock", "binary"), [(5, NEW), (["A1", "A2"], NEW), (["A1", "A2"], V35)], ids=["count", "seats", "earlier"])
 def test_no_stocked_item_sells_as_unlimited_while_most_members_are_dead(stock, binary):
     """The role may not read stock. The seam keeps its majority."""
-    cluster = Cluster(spares=[4, 5], roles='[role.bar]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\n')
+    start = Cluster.at_format_35 if binary == V35 else Cluster
+    cluster = start(spares=[4, 5], roles='[role.bar]\nread = ["*:"]\nwrite = ["@home:"]\nsell = ["@home:"]\n')
     office, bar = cluster.office(hat=stock), cluster.device("bar", binary=binary)
     if not CONTROL:
         cluster.kill(3, 4, 5)

@@ -2,7 +2,7 @@
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, FRIDAY, V35, Cluster, Device, eventually, expect, result, seat, until
+from cases.rig import BEER, CONTROL, FRIDAY, V36, Cluster, Device, eventually, expect, result, seat, until
 from cases.test_regions import FLAG, GIVE_UP, SURVIVORS, lose_a_sale, resell_in_the_last_moments, three_regions
 
 
@@ -50,11 +50,11 @@ def test_commands_that_need_parked_edits_blame_no_server_that_is_well() -> None:
     assert "has not called" in cluster.command(*GIVE_UP).said
     for words in [("erase", sale["sale"]), ("export", "north", "--orders", "orders.csv"), ("archive", "fri.archive", *FRIDAY)]:
         worked, said = cluster.command(*words)
-        expect(not worked and "parked" in said and "give-up-region" in said, said)
+        expect(not worked and "waits for the devices of region a" in said and "give-up-region" in said, said)
         expect("silent" not in said and "empty disk" not in said, said)
-    cluster.binary = V35
+    cluster.binary = V36
     said = cluster.command("export", "north", "--orders", "orders.csv").said
-    expect("are silent" in said, f"a program of format 35 is given no reason that it can read: {said}")
+    expect("parked" in said, f"a program of format 36 is given no reason that it can read: {said}")
 
 
 def valid_sales(desk: Device) -> set[str]:

@@ -28,7 +28,7 @@ def gateway_ids(cluster: Cluster) -> set[str]:
 
 @mark.fixed("owners-1")
 def test_a_key_that_an_earlier_release_answered_keeps_its_gateway_when_another_is_added() -> None:
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     first = Shop(cluster, 1, binary=V35)
     second = Shop(cluster, 2, "--keys", "b")
     assert first.status_of("b1") == 200
@@ -79,7 +79,7 @@ def test_the_only_gateway_left_takes_the_keys_of_a_revoked_one_with_no_restart(n
 
 @mark.fixed("owners-3")
 def test_a_gateway_that_is_upgraded_while_servers_are_out_of_touch_repeats_its_answers_and_holds_only_new_keys() -> None:
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     shop = Shop(cluster, 1, binary=V35)
     assert shop.status_of("old") == 200
     shop.stop()

@@ -55,7 +55,7 @@ def test_a_till_that_an_earlier_release_reinstated_after_the_backup_is_on_the_ro
     assert desk.syncs()
     cluster.binary = NEW
     cluster.restore(backup)
-    expect_no_refund_alone(cluster, desk, sale)
+    expect_no_refund_alone(cluster, desk.update(), sale)
 
 
 @mark.fixed("handover-3")
@@ -69,6 +69,7 @@ def test_an_import_that_an_earlier_release_made_after_the_backup_is_named():
     assert till.syncs()
     cluster.binary = NEW
     cluster.restore(backup)
+    till.update()
     if ends_by_itself(cluster):
         assert till.sync().order(sale)
         expect(till.offer(2, line("cup")).get("reason") != "unknown_item", "with no flag, a sale shows without its item")

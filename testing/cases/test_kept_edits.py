@@ -5,7 +5,7 @@ import time
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, NEW, V35, Cluster, Device, eventually, expect, result, run, until
+from cases.rig import BEER, CONTROL, NEW, V35, V36, Cluster, Device, eventually, expect, result, run, until
 from cases.rig.disks import files_with, full, noise, small_disk
 
 MOVES = 7
@@ -25,9 +25,9 @@ def move_on(cluster: Cluster, till: Device, role: str = "till") -> None:
 
 
 @mark.fixed("user-2")
-@mark.parametrize(("servers", "app"), [(NEW, NEW), (NEW, V35), (V35, NEW)], ids=["new", "old-app", "old-servers"])
+@mark.parametrize(("servers", "app"), [(NEW, NEW), (NEW, V35), (NEW, V36), (V35, NEW)], ids=["new", "old-app", "36", "old-servers"])
 def test_a_later_backup_that_is_lost_costs_an_earlier_one_no_sale(servers: str, app: str) -> None:
-    cluster = Cluster(binary=servers)
+    cluster = Cluster.at_format_35() if app == V35 else Cluster(binary=servers)
     van, off_site = cluster.device("member", binary=app), cluster.backup()
     sale = van.sell(1, BEER)["sale"]
     put_photos(van, 10)
@@ -38,6 +38,8 @@ def test_a_later_backup_that_is_lost_costs_an_earlier_one_no_sale(servers: str, 
         van.put("later")
     van.sync()
     cluster.restore(off_site)
+    if app == V35:
+        van.update()
     expect(van.syncs(60) and sale in cluster.confirmed(), f"a sale is lost although its till is alive: {cluster.recovery()}")
 
 

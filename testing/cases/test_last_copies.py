@@ -90,7 +90,7 @@ def test_a_dark_gate_hears_of_a_refund_that_is_made_again_after_going_back():
     for ticket in (kept, refunded):
         desk.ask("refund", sale=ticket["sale"])
     sync(desk, gate)
-    cluster.go_back(backup)
+    cluster.go_back_at_format_35(backup)
     sync(desk, gate)
     desk.ask("watch_orders", day="fri")
     desk.sync().close().binary = NEW

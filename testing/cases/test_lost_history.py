@@ -198,6 +198,7 @@ def test_a_fork_that_the_earlier_build_met_sells_no_seat_twice_after_the_upgrade
     expect(not sells(other, 2, "14C", 20), "with no flag, 14C is sold twice although the cluster shows its order")
     cluster.until_history_is("forked")
     cluster.restore(cluster.backup())
+    other.update()
     cluster.accept_losses("office", "till")
     cluster.must("release-frozen", "--accept-selling-twice")
     expect(sells(other, 3, "14A", 60), "the fork outlasts a restore")

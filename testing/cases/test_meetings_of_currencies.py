@@ -1,10 +1,10 @@
-"""Discounts and currencies beside the last release, against a restore, an erasure and an archive."""
+"""Discounts and currencies beside an app of format 35, against a restore, an erasure and an archive."""
 
 from collections.abc import Callable
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, V35, Cluster, expect, sync, until
+from cases.rig import BEER, CONTROL, ENTRY, FRIDAY, NEW, V35, V36, Cluster, expect, sync, until
 from cases.test_payments import till_of
 
 POUNDS = "scope,item,stock,price,currency\nnorth,beer,unlimited,5.00,GBP\n"
@@ -13,14 +13,13 @@ EUROS = "scope,item,stock,price,currency\nsouth,beer,unlimited,6.00,EUR\n"
 
 def lose_the_euros(bring_euros: Callable[[Cluster], object]) -> None:
     """A restore loses the step that brought the second currency, but not a sale in that currency."""
-    cluster = Cluster(south=[1, 2, 3])
+    cluster = Cluster.for_apps_of_35(south=[1, 2, 3])
     cluster.load(POUNDS).must()
     old = till_of(cluster, "supervisor", "old", binary=V35)
     old.sell(1, {"item": "beer"})
     old.sync().close()
     backup = cluster.backup()
-    # Servers forget the old till, so an import is not refused.
-    cluster.restart()
+    cluster.update()
     bring_euros(cluster)
     if CONTROL:
         backup = cluster.backup()
@@ -30,7 +29,7 @@ def lose_the_euros(bring_euros: Callable[[Cluster], object]) -> None:
     cluster.accept_losses("old", "office")
     south.sync()
     old.open()
-    until(lambda: old.status("barred") or old.syncs(1))
+    until(lambda: old.is_told_to_update() or old.status("barred") or old.syncs(1))
     old.attempt("refund", sale=euros, timeout_ms=5000)
     expect(old.ask("takings", day="fri")["total"] == 500, "600 cents are taken off 500 pence")
     expect(cluster.load(EUROS).worked, "the lost import cannot be repeated")
@@ -41,7 +40,7 @@ def test_an_old_till_adds_no_pounds_to_euros_after_a_restore_has_lost_their_impo
     lose_the_euros(lambda cluster: cluster.load(EUROS).must())
 
 
-@mark.bug("currency-of-a-lost-desk")
+@mark.fixed("currency-of-a-lost-desk")
 def test_an_old_till_adds_no_pounds_to_euros_after_a_restore_without_the_desk_that_named_them() -> None:
     def by_a_desk(cluster: Cluster) -> None:
         office = cluster.device("operator", "office", "south")
@@ -53,8 +52,8 @@ def test_an_old_till_adds_no_pounds_to_euros_after_a_restore_without_the_desk_th
 
 
 def test_an_old_tills_refunds_of_a_split_line_add_up_across_a_restore_and_an_archive() -> None:
-    cluster = Cluster()
-    desk, old = cluster.device("supervisor"), cluster.device("supervisor", "old", binary=V35)
+    cluster = Cluster(binary=V36)
+    desk, old = cluster.device("supervisor", binary=NEW), cluster.device("supervisor", "old", binary=V35)
     old.ask("watch_orders", day="fri")
     backup = cluster.backup()
     sold = desk.sell(1, BEER | {"count": 3, "tax_rate": 20}, ENTRY | {"count": 7}, discount=103, tip=70, customer={"name": "Ada"})
@@ -68,7 +67,8 @@ def test_an_old_tills_refunds_of_a_split_line_add_up_across_a_restore_and_an_arc
     sync(desk, old)
     old.offline()
     paid += [old.ask("refund", sale=sold["sale"], places=[place])["total"] for place in (*range(1, 9), 10)]
+    cluster.upgrade()
     cluster.must("archive", "fri.archive", *FRIDAY)
-    sync(old.online(), desk)
+    sync(old.update().online(), desk)
     takings = desk.ask("takings", day="fri", site="north")
     expect((sum(paid), takings["total"], takings["tips"]) == (sold["total"], 0, 70), f"{paid} {takings}")

@@ -69,7 +69,7 @@ def test_an_earlier_runs_seats_are_released_only_after_finalize_and_after_its_qu
     till.sync().offline().sell(1, seat("A1"))
     till.kill()
     expect("finalize" in cluster.command(*RELEASE_EARLIER_RUNS).said, "it is not refused before the upgrade ends")
-    cluster.must("cluster", "finalize")
+    cluster.must("cluster", "finalize", "--accept-keeping-out")
     cluster.must("cluster", "revoke", "north/till")
     till.open()
     until(lambda: till.status("barred") and not till.status("unreceived_groups"))

@@ -165,6 +165,7 @@ def test_the_warehouse_keeps_its_place_through_an_upgrade_that_is_rolled_back_on
             catch_up(postgres, gateway, desk)
         if number == 0:
             [[token]] = postgres.rows("SELECT token FROM seamline.sites")
+    old.update().sync()
     cluster.must("cluster", "finalize")
     until(lambda: "error" not in desk.offer(9, PIES, **SPLIT), 0.5)
     follow(postgres, gateway)

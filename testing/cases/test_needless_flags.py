@@ -33,18 +33,22 @@ def test_a_recovery_needs_no_flag_for_an_item_that_was_created_at_the_second_try
     expect_no_flag(cluster, "office", "lost_stock")
 
 
-@mark.bug("flag-for-a-second-currency")
+@mark.fixed("flag-for-a-second-currency")
 def test_a_recovery_needs_no_flag_for_an_old_till_that_has_delivered_all() -> None:
-    cluster = Cluster(south=[1, 2, 3])
+    cluster = Cluster.for_apps_of_35(south=[1, 2, 3])
     cluster.load(POUNDS).must()
     old = till_of(cluster, "till", "old", binary=V35)
     old.sell(1, {"item": "beer"})
     old.sync().close()
-    cluster.restart()  # Servers forget the old till, so an import is not refused.
+    cluster.update()
     cluster.load(EUROS).must()
     cluster.restore(cluster.backup())
     old.binary = NEW if CONTROL else V35
     old.open()
+    if not CONTROL:
+        [reason] = until(lambda: [it["reason"] for it in cluster.recovery()["missing"] if it["reason"] != "absent"], 0.5)
+        expect(reason == "old_library", f"a till that only needs an update is named as {reason}")
+        old.update()
     expect_no_flag(cluster, "old", "barred")
 
 

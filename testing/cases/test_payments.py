@@ -1,11 +1,10 @@
-"""Tenders, tips, discounts, tax and currencies, where the model test does not reach: beside the last release, at the edges, in reports."""
+"""Tenders, tips, discounts, tax and currencies, where the model test does not reach: beside apps of format 35, at the edges, in reports."""
 
 import csv
 import json
 import random
 import shutil
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from pytest import mark
@@ -27,6 +26,13 @@ POUNDS = "".join(row for row in CATALOG.splitlines(keepends=True) if not row.sta
 def shop(catalog: str = CATALOG, **layout: object) -> Cluster:
     cluster = Cluster(**{"south": [1, 2, 3], **layout})  # type: ignore[arg-type]
     cluster.load(catalog).must()
+    return cluster
+
+
+def shop_for_old_tills(**layout: object) -> Cluster:
+    """It has one currency, and its servers have yet to be upgraded."""
+    cluster = Cluster.for_apps_of_35(**{"south": [1, 2, 3], **layout})
+    cluster.load(POUNDS).must()
     return cluster
 
 
@@ -113,7 +119,7 @@ def test_a_restored_till_pays_back_no_tip_that_it_may_have_corrected() -> None:
 
 
 def test_a_till_of_the_last_release_pays_back_what_each_place_cost() -> None:
-    cluster = shop(POUNDS)
+    cluster = shop_for_old_tills()
     new, old = till_of(cluster, "supervisor", "new"), till_of(cluster, "supervisor", "old", binary=V35)
     gate = cluster.gate(binary=V35)
     lines = [{"item": "arena", "seats": ["A1", "A2", "A3"], "discount": 499}, {"item": "book", "count": 2}]
@@ -139,12 +145,12 @@ def test_a_till_of_the_last_release_pays_back_what_each_place_cost() -> None:
     assert drawers(old.ask("takings", day="fri", site="north")) == {tender: (total, 0) for tender, (total, _) in drawers(mixed).items()}
     apart = new.ask("takings", day="fri", site="north", by_currency=True)["currencies"]
     assert [(it["currency"], it["total"]) for it in apart] == [(None, -sold["total"]), ("GBP", sold["total"])]
-    assert cluster.alarms() == []
+    assert {it["kind"] for it in cluster.alarms()} == {"kept_out_device"}
 
 
 @mark.fixed("odd-pennies")
 def test_a_till_of_the_last_release_pays_back_a_discounts_odd_pennies() -> None:
-    cluster = shop(POUNDS)
+    cluster = shop_for_old_tills()
     new, old = till_of(cluster, "supervisor", "new"), till_of(cluster, "supervisor", "old", binary=V35)
     sold = new.sell(1, {"item": "beer", "count": 3}, discount=99 if CONTROL else 100)
     sync(new, old)
@@ -155,7 +161,7 @@ def test_a_till_of_the_last_release_pays_back_a_discounts_odd_pennies() -> None:
 
 @mark.fixed("odd-pennies")
 def test_both_releases_pay_back_the_same_for_each_place_of_any_discounted_order() -> None:
-    cluster, draw = shop(POUNDS), random.Random(7)
+    cluster, draw = shop_for_old_tills(), random.Random(7)
     new, old = till_of(cluster, "supervisor", "new"), till_of(cluster, "supervisor", "old", binary=V35)
     twins = []
     for number in range(40):
@@ -171,11 +177,11 @@ def test_both_releases_pay_back_the_same_for_each_place_of_any_discounted_order(
         expect(by_old == by_new and sum(by_old) == one["total"], f"{one['total']} is paid back as {by_old}, and as {by_new}")
     sync(old, new)
     assert {(it["ledger"]["balance"], it["ledger"]["overpaid"]) for it in new.books().values()} == {(0, 0)}
-    assert cluster.alarms() == []
+    assert {it["kind"] for it in cluster.alarms()} == {"kept_out_device"}
 
 
 def test_a_line_that_a_discount_splits_keeps_its_seats_its_codes_and_its_retries() -> None:
-    cluster = shop(POUNDS)
+    cluster = shop_for_old_tills()
     desk, gate, old_gate = till_of(cluster, "supervisor"), cluster.gate(), cluster.gate("old-gate", binary=V35)
     lines, terms = [{"item": "arena", "seats": ["A1", "A2", "A3"]}, {"item": "beer", "price": 0}], {"discount": 100, "codes": True}
     desk.hold("arena", seats=["A1", "A2", "A3"])
@@ -204,39 +210,27 @@ def test_a_line_that_a_discount_splits_keeps_its_seats_its_codes_and_its_retries
     assert len(desk.sell(3, *most[1:], discount=1)["lines"]) == 256
 
 
-def is_kept_out(till: Device) -> bool:
-    return bool(till.status("barred") == "expired")
-
-
 @mark.fixed("old-till-currencies")
 def test_a_till_of_the_last_release_adds_no_pounds_to_euros() -> None:
     till = Device("till", binary=NEW if CONTROL else V35).open("--token", shop().token("till", "cashier", "south"))
-    until(lambda: is_kept_out(till) or till.attempt("catalog").get("items"))
+    until(lambda: till.is_told_to_update() or till.attempt("catalog").get("items"))
     sold = till.offer(1, {"item": "beer"}, {"scope": "tour", "item": "shirt"})
     expect("error" in sold, f"6.00 EUR and 25.00 GBP come to {sold.get('total')}")
 
 
 @mark.fixed("old-till-currencies")
 def test_a_till_of_the_last_release_is_shown_no_second_currency_and_still_delivers() -> None:
-    cluster = shop(POUNDS, south=[4, 5, 6])
+    cluster = shop_for_old_tills(south=[4, 5, 6])
     old, gate = till_of(cluster, "supervisor", "old", binary=V35), cluster.gate(binary=V35)
     office, south = cluster.device("operator", "office", "south"), till_of(cluster, "supervisor", "south", "south")
     old.hold("arena", seats=["A1"])
-
-    def probe() -> list[Json]:
-        """It reads the other site's listing all the while."""
-        answers = []
-        while not is_kept_out(old) and len(answers) < 2000:
-            answers.append(old.offer(f"p{len(answers)}", {"item": "beer"}, {"scope": "south", "item": "wine"}, wait_ms=0))
-        return answers
-
-    with ThreadPoolExecutor() as pool:
-        probing = pool.submit(probe)
-        office.ask("set_item", item="wine", price=700, unlimited=True, currency="EUR")
-        office.ask("set_item", scope="north", item="book", price=1200, currency="EUR")
-        sync(office, south)
-        mixed = [it for it in probing.result() if "error" not in it]
-    expect(not mixed, f"pounds and euros are added up: {mixed[:1]}")
+    cluster.upgrade()
+    until(old.is_told_to_update)
+    office.ask("set_item", item="wine", price=700, unlimited=True, currency="EUR")
+    office.ask("set_item", scope="north", item="book", price=1200, currency="EUR")
+    sync(office, south)
+    mixed = old.offer("mixed", {"item": "beer"}, {"scope": "south", "item": "wine"}, wait_ms=0)
+    expect("error" in mixed, f"pounds and euros are added up: {mixed}")
     euros = south.sell(1, {"item": "wine"})["sale"]
     south.sync()
     for op, more in (("refund", {}), ("upgrade", {"to": {"item": "beer"}})):
@@ -244,47 +238,28 @@ def test_a_till_of_the_last_release_is_shown_no_second_currency_and_still_delive
     expect(old.sell(1, {"item": "beer"}, {"item": "book"})["total"] == 510 + 999, "it has seen a price in euros")
 
     ticket = old.sell(2, seat("A1"), codes=True)
-    until(lambda: not old.status("unreceived_groups"))
-    assert ticket["sale"] in cluster.confirmed()
-    assert gate.sync().scan(ticket) == "admitted"
-    until(lambda: "since there are several currencies: 1" in cluster.command("status").said, 0.5)
+    assert gate.scan(ticket) == "admitted"
     assert "an update" in cluster.command("status", "devices").said
-    cluster.restart(1, 2, 3)
-    old.close().open()
-    until(lambda: is_kept_out(old))
-    old.update().sync()
+    sync(old.update(), gate.update())
+    assert ticket["sale"] in cluster.confirmed()
     assert "priced in EUR" in old.offer(3, {"item": "beer"}, {"item": "book"})["error"]["message"]
     assert old.ask("refund", sale=euros)["currency"] == "EUR"
     assert cluster.alarms() == []
 
 
-def test_import_brings_no_second_currency_while_it_knows_of_an_old_till() -> None:
-    cluster = shop(POUNDS)
-    old, spare = (till_of(cluster, "cashier", name, binary=V35) for name in ("old", "spare"))
-    cluster.gate(binary=V35)
-    spare.close()
-    cluster.load(POUNDS).must()
-    refused = cluster.load(CATALOG)
-    assert not refused.worked and "north/old, north/spare" in refused.said, refused.said
-    assert old.sync().ask("catalog", scope="south")["items"] == []
-    old.update().sync()
-    cluster.must("cluster", "revoke", spare.id)
-    cluster.load(CATALOG).must()
-
-
 def test_a_mistyped_currency_sells_nothing_and_can_be_taken_back() -> None:
     cluster = shop(POUNDS)
-    office, old = cluster.office(), till_of(cluster, "cashier", "old", binary=V35)
+    office, till = cluster.office(), till_of(cluster, "cashier")
     assert "has not heard of the currency GPB" in office.offer(1, BEER, currency="GPB")["error"]["message"]
     office.ask("set_item", item="book", currency="GPB")
-    until(lambda: is_kept_out(old))
+    sync(office, till)
+    assert "priced in GPB" in till.offer(1, {"item": "book"})["error"]["message"]
     office.ask("set_item", item="book", currency="GBP")
     office.ask("commit", edits=[{"scope": "tour", "remove": "catalog/$currencies/GPB"}])
     office.ask("set_item", scope="tour", item="$currencies/EUR", price=1, unlimited=True)
     office.ask("set_item", item="book", price=1000)
-    until(lambda: not is_kept_out(old))
-    sync(office, old)
-    assert old.sell(1, {"item": "book"})["total"] == 1000
+    sync(office, till)
+    assert till.sell(1, {"item": "book"})["total"] == 1000
 
 
 def day_of_payments(cluster: Cluster) -> Callable[[], Json]:
@@ -303,13 +278,14 @@ def test_an_archive_by_the_last_release_changes_no_takings() -> None:
     before = takings()
     ran = run(NEW if CONTROL else V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder)
     expect(takings() == before, "the takings have lost their tenders, tips, tax and currencies")
-    assert CONTROL or (not ran.worked and "update seamline" in ran.said and not Path("fri.archive").exists()), ran.said
+    assert CONTROL or (not ran.worked and not Path("fri.archive").exists()), ran.said
     cluster.must("archive", "fri.archive", *FRIDAY)
     assert takings() == before
 
 
 def test_the_last_release_does_not_finish_an_archive_that_it_would_add_up_wrongly() -> None:
-    cluster = shop(is_proxied=True)
+    cluster = Cluster.for_apps_of_35(is_proxied=True, south=[1, 2, 3])
+    cluster.load(CATALOG).must()
     takings = day_of_payments(cluster)
     desk = till_of(cluster, "supervisor", "bar")
     desk.sell(10, BEER | {"item": "cider"}, currency="EUR")
@@ -324,10 +300,10 @@ def test_the_last_release_does_not_finish_an_archive_that_it_would_add_up_wrongl
 
 
 def test_the_last_release_archives_a_day_of_plain_payments() -> None:
-    cluster = Cluster()
+    cluster = Cluster.at_format_35()
     desk = cluster.device("supervisor")
     sale = desk.sell(1, BEER, tender="cash")["sale"]
-    desk.ask("sell", sale="north/sat/main/2", lines=[BEER], tip=50)
+    desk.ask("sell", sale="north/sat/main/2", lines=[BEER])
     before = desk.sync().ask("takings", day="fri", site="north")
     run(V35, "archive", "fri.archive", *FRIDAY, "--cluster", cluster.folder).must()
     assert not desk.sync().order(sale)
@@ -363,14 +339,11 @@ def test_two_currencies_are_never_added_up() -> None:
     assert code(till_of(cluster, "cashier", home="south").offer(3, shirt | {"price": 2500})) == "rejected"
     sync(north, south)
     assert south.ask("refund", sale=pounds["sale"], lines=["1"])["currency"] == "GBP"
-    old = cluster.device("inspector", "old", "south", binary=V35)
-    sync(south, old)
+    south.sync()
     for whose in ({}, {"site": "south"}):
         assert code(south.attempt("takings", day="fri", **whose)) == "bad_request"
         apart = south.ask("takings", day="fri", by_currency=True, **whose)["currencies"]
         assert [(it["currency"], it["total"], it["tax"]) for it in apart] == [("EUR", 4200, 563), ("GBP", -510, -85)]
-    told = old.ask("takings", day="fri", site="south")
-    assert (told["total"], told["unreadable"]) == (4200, 1)
 
     def trade(currency: str) -> tuple[int, int]:
         total = cluster.console(f"/api/trade?currency={currency}")["total"]

@@ -4,13 +4,13 @@ import time
 
 from pytest import mark
 
-from cases.rig import CONTROL, ENTRY, FRIDAY, NEW, V35, Cluster, expect, run, sync
+from cases.rig import CONTROL, ENTRY, FRIDAY, NEW, V35, V36, Cluster, expect, run, sync
 
 
 @mark.fixed("shift-4")
-@mark.parametrize("role", ["supervisor", "till"])
-def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(role):
-    cluster = Cluster(south=[1, 2, 3])
+@mark.parametrize(("role", "old"), [("supervisor", V36), ("till", V36), ("till", V35)], ids=["supervisor", "till", "35"])
+def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(role, old):
+    cluster = (Cluster.at_format_35 if old == V35 else Cluster)(south=[1, 2, 3])
     home = "south" if role == "supervisor" else "north"
     till, desk, gate = cluster.device("till"), cluster.device(role, "desk", home=home), cluster.gate()
     gate.ask("watch_gate", day="sat")
@@ -23,7 +23,7 @@ def test_a_moved_desks_reprint_admits_on_each_day_and_troubles_no_other_reader(r
     time.sleep(2)  # Every server tells its devices.
     verdicts = [gate.sync().scan(reprint, day) for day in ("fri", "sat", "sat")]
     expect(verdicts == ["admitted", "admitted", "duplicate"], f"the gate says {verdicts}")
-    assert cluster.gate("old", binary=V35).offline().scan(single) == "admitted"
+    assert cluster.gate("old", binary=old).offline().scan(single) == "admitted"
     assert [alarm["kind"] for alarm in cluster.alarms()] == ["second_scan"]
     cluster.must("archive", "fri.archive", *FRIDAY, "--past", "sat")
     assert not cluster.confirmed()

@@ -311,7 +311,7 @@ def test_a_till_that_went_back_under_an_earlier_library_is_not_whole_for_a_later
     update(till.sync()).sync()
     cluster.install()
     cluster.restore(friday)
-    expect_no_refund_alone(cluster, desk.open(), sale)
+    expect_no_refund_alone(cluster, desk.update(), sale)
 
 
 def lose_a_till_that_was_let_in_after_the_backup(verb):

@@ -40,8 +40,9 @@ def verdict(gate: Device, sale: dict[str, object]) -> str:
 
 
 def test_a_days_work_needs_no_root_key() -> None:
-    cluster = Cluster()
+    cluster = Cluster.for_apps_of_35()
     old_gate = cluster.gate("old-gate", binary=V35)
+    cluster.upgrade()
     cluster.must("operator", "spare", 4)
     lock_away(cluster)
     cluster.must("status")
@@ -49,6 +50,7 @@ def test_a_days_work_needs_no_root_key() -> None:
     till, gate, lost = cluster.device("till"), cluster.gate(), cluster.device("till", "lost")
     sales = [till.sell(number, line("pass"), codes=True, customer={"name": "Ada"}) for number in (1, 2)]
     expect([verdict(gate, sales[0]), verdict(old_gate, sales[1])] == ["admitted"] * 2, "a gate refuses its ticket")
+    old_gate.update()
 
     cluster.must("cluster", "revoke", "north/lost")
     expect(eventually(lambda: "revoked" in json.dumps(lost.ask("status")), 60), "the lost till is still served")

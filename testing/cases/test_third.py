@@ -47,7 +47,7 @@ def test_a_recovery_waits_for_a_till_that_an_earlier_release_reinstated_and_revo
         cluster.must("cluster", "revoke", till.id)
     cluster.binary = NEW
     cluster.restore(backup)
-    expect_no_refund_alone(cluster, desk, sale)
+    expect_no_refund_alone(cluster, desk.update(), sale)
 
 
 @mark.fixed("third-3")

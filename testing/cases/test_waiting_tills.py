@@ -5,7 +5,7 @@ import signal
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, V35, Cluster, Device, Refused, eventually, expect, result, run, until
+from cases.rig import BEER, CONTROL, NEW, V36, Cluster, Device, Refused, eventually, expect, result, run, until
 from cases.rig.disks import small_disk
 
 
@@ -73,9 +73,9 @@ def test_a_till_delivers_its_sales_from_a_disk_that_has_become_read_only() -> No
 
 @mark.bug("back-after-finalize")
 def test_an_app_goes_back_to_the_last_release_after_the_cluster_is_finalized() -> None:
-    till = (Cluster.at_format_35() if CONTROL else Cluster()).device("till", binary=V35)
+    till = Cluster(binary=V36 if CONTROL else NEW).device("till", binary=V36)
     sale = till.sell(1, BEER)["sale"]
     till.update().sell(2, BEER)
-    till.sync().close().binary = V35
+    till.sync().close().binary = V36
     expect_it_opens(till)
     expect(till.order(sale) and result(till.offer(3, BEER)) == "confirmed" and till.syncs(), "it does not go on")

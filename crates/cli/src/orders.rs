@@ -8,7 +8,7 @@ use seamline_core::{Scope, ServerId, ServerInfo};
 use seamline_link::Proxy;
 use seamline_operator::DEFAULT_DIRECTORY;
 use seamline_operator::cluster::{
-    self, Change, DeviceChange, Json, LoseEdits, Options, RefuseTickets, SellTwice,
+    self, Change, DeviceChange, Json, KeepOut, LoseEdits, Options, RefuseTickets, SellTwice,
 };
 
 use crate::reporter::Terminal;
@@ -37,7 +37,11 @@ enum Command {
         json: bool,
     },
     /// End an upgrade: move the cluster to this release's format. Every server must run it, and none can be rolled back afterwards
-    Finalize,
+    Finalize {
+        /// Go ahead, although the devices that it lists will work as if offline until their apps are updated
+        #[arg(long)]
+        accept_keeping_out: bool,
+    },
     /// Let a new server join, and write its server-N.pem
     AddServer {
         /// A number that the cluster has never used
@@ -234,7 +238,7 @@ fn change(command: Command) -> Change {
     let ids = |numbers: Vec<u16>| numbers.into_iter().map(ServerId).collect();
     match command {
         Command::Show { json } => Change::Show(Json(json)),
-        Command::Finalize => Change::Finalize,
+        Command::Finalize { accept_keeping_out } => Change::Finalize(KeepOut(accept_keeping_out)),
         Command::AddServer { id, address, region } => {
             Change::AddServer(ServerId(id), ServerInfo { address, region })
         }

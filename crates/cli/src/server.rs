@@ -117,7 +117,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses,
         real_time,
         summaries: &seamline_tickets::SUMMARIES,
-        is_misread_by_old_archiver: seamline_tickets::archive::is_beyond_format_35,
     };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }

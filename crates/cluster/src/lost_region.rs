@@ -98,9 +98,7 @@ pub enum Absence {
         "It is expired or unproven, or the region may not have known that it is revoked. `reinstate` it if it is in your hands."
     )]
     Revoked,
-    #[error(
-        "Its app is of an earlier release, which cannot say whether it has delivered all. Update the app."
-    )]
+    #[error("Its app is too old to be served, so it cannot deliver its edits. Update the app.")]
     OldLibrary,
     #[error("It has called, and has yet to deliver all its edits.")]
     Delivering,

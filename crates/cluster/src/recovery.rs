@@ -97,9 +97,7 @@ pub enum Reason {
     LostChange,
     #[error("Some of its scopes have only old rows, so it may have half of a group.")]
     Torn,
-    #[error(
-        "Its app is of an earlier release, which cannot say whether it has lost any edits. Update the app."
-    )]
+    #[error("Its app is too old to be served, so it cannot deliver its edits. Update the app.")]
     OldLibrary,
     #[error(
         "It is revoked, expired or unproven, so its word does not count. `accept` its real sales, or `reinstate` it."

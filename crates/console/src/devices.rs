@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use seamline_core::protocol::Read;
-use seamline_core::rights::{CURRENCIES_PREFIX, Enrolment, Right, is_currency_key};
+use seamline_core::rights::{Enrolment, Right};
 use seamline_core::spelling::searchable;
 use seamline_core::{DeviceId, Format, HolderId, Identity, Role, Scope, ServerId, codec};
 use seamline_link::unix_seconds;
@@ -64,7 +64,7 @@ pub struct Headcount {
     pub connected: usize,
     /// Last heard from with a release that lacks the latest format.
     pub outdated: usize,
-    /// Those of them that can only upload, since they trade and the cluster has several currencies.
+    /// Those of them that the cluster does not serve.
     pub kept_out: usize,
 }
 
@@ -109,10 +109,9 @@ pub(crate) struct Fleet {
     reachable: BTreeSet<HolderId>,
     /// The devices that are connected, and barred for want of an enrolment.
     pub unproven: Vec<DeviceId>,
-    /// The places of the devices that trade, are not revoked, and had format 35 at their last contact.
-    old_tills: Vec<usize>,
-    kept_out: usize,
-    unserved: Vec<Scope>,
+    /// The latest that any server has reached.
+    pub format: Format,
+    pub unserved: Vec<Scope>,
 }
 
 impl Console {
@@ -140,20 +139,14 @@ impl Console {
         let connected = fleet.devices.iter().filter(|device| device.server.is_some()).count();
         let is_outdated = |device: &&DeviceRow| device.format.is_some_and(|format| format < Format::LATEST);
         let outdated = fleet.devices.iter().filter(is_outdated).count();
+        let kept_out = fleet.devices.iter().filter(|device| device.is_kept_out_at(fleet.format)).count();
         let enrolled = fleet.devices.iter().filter(|device| !device.has_done_its_job()).count();
         Ok(DevicePage {
-            fleet: Headcount { enrolled, connected, outdated, kept_out: fleet.kept_out },
+            fleet: Headcount { enrolled, connected, outdated, kept_out },
             matching: matching.len(),
             devices: matching.into_iter().skip(filter.skip).take(PAGE_DEVICES).cloned().collect(),
             unserved: fleet.unserved.clone(),
         })
-    }
-
-    /// The tills that can only upload once the cluster has a second currency, each as its home and name.
-    pub async fn old_tills(self: &Arc<Self>) -> Result<Vec<String>, Error> {
-        let fleet = self.fleet().await?;
-        let tills = fleet.old_tills.iter().map(|&place| &fleet.devices[place]);
-        Ok(tills.map(|till| format!("{}/{}", till.home, till.name)).collect())
     }
 
     pub(crate) async fn fleet(self: &Arc<Self>) -> Result<Arc<Fleet>, Error> {
@@ -199,39 +192,20 @@ impl Console {
         let unproven = contacts.values().map(|(_, it)| it).filter(|it| may_be_unproven && is_unproven(it));
         let unproven = unproven.map(|contact| contact.device).collect();
         let unix_s = unix_seconds(SystemTime::now());
-        let is_old_till = |identity: &Identity| {
-            contacts.get(&identity.device).is_some_and(|(_, it)| it.format == Some(Format::V35))
-                && !topology.revoked.contains(&identity.device)
-                && topology.permit(identity).may_trade()
-        };
-        let old_tills =
-            Vec::from_iter((0..enrolments.len()).filter(|&place| is_old_till(&enrolments[place].identity)));
-        let kept_out = if !old_tills.is_empty() && self.has_several_currencies(topology.root).await {
-            old_tills.len()
-        } else {
-            0
-        };
+        let format = roll_call.statuses().map(|it| it.formats.current).max().unwrap_or(Format::SPOKEN_MIN);
         let row = |enrolment: Enrolment| {
             let (device, contact) =
                 (enrolment.identity.device, contacts.get(&enrolment.identity.device).copied());
             let is_served = contact.and_then(|(_, it)| it.presence.as_ref()?.holder).is_some();
             let terms = Terms::new(&enrolment, rulings, is_served, unix_s);
-            let is_kept_out = kept_out > 0 && is_old_till(&enrolment.identity);
             let mut row = DeviceRow::new((rulings.on(device), terms), contact, enrolment.identity);
-            row.waiting_for
-                .extend(is_kept_out.then(|| "an update, since the cluster has several currencies".into()));
+            if row.is_kept_out_at(format) {
+                row.waiting_for.push("an update of its app".into());
+            }
             row
         };
         let (devices, holders) = (enrolments.into_iter().map(row).collect(), OnceLock::new());
-        Ok(Fleet { devices, places, tagged, holders, reachable, unproven, old_tills, kept_out, unserved })
-    }
-
-    /// False too if no host of the root answers.
-    async fn has_several_currencies(&self, root: Scope) -> bool {
-        let read =
-            Read { scope: root, keys: Vec::new(), prefixes: vec![CURRENCIES_PREFIX.to_owned()], after: None };
-        let entries = self.read_all(read).await.unwrap_or_default();
-        entries.iter().filter(|it| is_currency_key(&it.key) && !it.row.versions.is_empty()).count() > 1
+        Ok(Fleet { devices, places, tagged, holders, reachable, unproven, format, unserved })
     }
 
     async fn roster(&self, scope: Scope) -> Result<Vec<Enrolment>, Error> {
@@ -253,6 +227,11 @@ impl Console {
 }
 
 impl Fleet {
+    /// By home and name.
+    pub fn in_order(&self) -> &[DeviceRow] {
+        &self.devices
+    }
+
     pub fn get(&self, device: DeviceId) -> Option<&DeviceRow> {
         self.places.get(&device).map(|&place| &self.devices[place])
     }
@@ -292,7 +271,11 @@ impl Fleet {
 
 impl DeviceRow {
     fn has_done_its_job(&self) -> bool {
-        self.server.is_none() && OF_COMMANDS.contains(&(&self.name, self.role))
+        self.server.is_none() && self.is_of_command()
+    }
+
+    pub(crate) fn is_of_command(&self) -> bool {
+        OF_COMMANDS.contains(&(&self.name, self.role))
     }
 
     fn new(

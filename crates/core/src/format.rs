@@ -48,6 +48,13 @@ impl Format {
     pub fn spoken() -> impl Iterator<Item = Self> {
         Self::ALL.into_iter().filter(|&format| format >= Self::SPOKEN_MIN)
     }
+
+    /// Whether a cluster at this format serves a device whose release has no later one than `app`.
+    ///
+    /// From format 36 the books have currencies, tips and tax, and an app of format 35 would add those up wrongly.
+    pub fn serves(self, app: Self) -> bool {
+        app >= self.min(Self::V36)
+    }
 }
 
 impl From<Format> for u32 {

@@ -158,11 +158,6 @@ impl Permit<'_> {
         self.is_within(&self.permissions.sell, scope, item)
     }
 
-    /// Whether it may sell or refund anything. A device that a command has enrolled does neither.
-    pub fn may_trade(&self) -> bool {
-        (self.permissions.refund || !self.permissions.sell.is_empty()) && !self.identity.is_errand()
-    }
-
     fn may_void(&self, refund: &Op) -> bool {
         let Op::Write { value, .. } = refund else { return false };
         self.permissions.only_voids()

@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use crate::Reporter;
 use crate::config::ClusterDirectory;
-use crate::{importer, old_tills, progress};
+use crate::{currencies, importer, progress};
 
 const ITEMS_PER_READ: usize = 64;
 
@@ -55,16 +55,15 @@ pub async fn run(
     let (directory, command) = (ClusterDirectory(cluster), format!("seamline import {}", file.display()));
     let import = async |device: &Device| {
         let creation = create(&catalog, device, *dry_run, reporter);
-        let outcome = if let Err(error) = old_tills::check(&catalog, device, &directory).await {
-            Err(error)
-        } else if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, device).await) {
-            creation.await
-        } else {
-            directory.noting(command, device, creation).await
-        };
+        let outcome =
+            if *dry_run || (!directory.was_cut_short(&command)? && is_in_place(&catalog, device).await) {
+                creation.await
+            } else {
+                directory.noting(command, device, creation).await
+            };
         // An import that fails may still have listed some prices.
         let noted =
-            if *dry_run { Ok(()) } else { old_tills::note_currencies(&catalog, device, &directory).await };
+            if *dry_run { Ok(()) } else { currencies::note_currencies(&catalog, device, &directory).await };
         outcome.and_then(|terms| noted.map(|()| terms))
     };
     let terms =

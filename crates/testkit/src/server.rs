@@ -34,7 +34,6 @@ impl Server {
             addresses: Default::default(),
             real_time: false,
             summaries: &[],
-            is_misread_by_old_archiver: |_| false,
         };
         let (stop, stopped) = oneshot::channel();
         let (announce, serving) = oneshot::channel();

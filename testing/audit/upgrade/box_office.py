@@ -23,6 +23,7 @@ class BoxOffice:
             for release, binary in binaries.items()
             for number in range(tills_each)
         }
+        self.turns = {name: threading.Lock() for name in self.tills}
         for gate in self.gates.values():
             assert gate.call("watch_gate", day=DAY) is not None
         for name, till in self.tills.items():
@@ -30,15 +31,28 @@ class BoxOffice:
             self.hold_all(name, till)
         self.sellers = [spawn(self.sell_steadily, name) for name in self.tills]
 
-    def open(self, binary, name, seen_at):
+    def open(self, binary, name, seen_at, is_enrolled=False):
         def note(direction, line):
             for sale in line.get("sold", []) if line.get("event") == "gate" else []:
                 seen_at.setdefault(sale.split("~")[0], time.monotonic())
 
-        folder, token = self.cluster.given.folder, make_token(self.cluster.given.binary, self.cluster.folder, SITE, name, "operator")
+        folder = self.cluster.given.folder
+        token = None if is_enrolled else make_token(self.cluster.given.binary, self.cluster.folder, SITE, name, "operator")
         device = Device(binary, DeviceFiles(folder / name, None), token, folder / f"{name}.log", note)
         self.cluster.clients.append(device)
         return device
+
+    def old_names(self):
+        return ["old-gate", *(name for name in self.tills if name.startswith("old-"))]
+
+    def update_old_apps(self, binary):
+        self.gates["old"].kill()
+        self.gates["old"] = self.open(binary, "old-gate", self.seen_at["old"], is_enrolled=True)
+        assert self.gates["old"].call("watch_gate", day=DAY) is not None
+        for name in self.old_names()[1:]:
+            with self.turns[name]:
+                self.tills[name].kill()
+                self.tills[name] = self.open(binary, name, {}, is_enrolled=True)
 
     @staticmethod
     def hold_all(name, till):
@@ -47,7 +61,8 @@ class BoxOffice:
     def sell(self, name, count=1, **options):
         sale = f"{SITE}/{DAY}/{name}/{next(self.numbers)}"
         self.tapped_at[sale] = time.monotonic()
-        answer = self.tills[name].call("sell", sale=sale, lines=[{"item": name, "count": count, "price": 5, "admits": True}], **options)
+        with self.turns[name]:
+            answer = self.tills[name].call("sell", sale=sale, lines=[{"item": name, "count": count, "price": 5, "admits": True}], **options)
         self.verdict.expect("held_rights_sell", answer and answer["outcome"] == "confirmed", sale, answer)
         return answer
 

@@ -8,15 +8,15 @@ import time
 from ..rig.threads import together
 from ..store import devices as store
 
-UPGRADE_FLAG = "upgrade-apps"
+UPGRADE_FLAG, UPGRADE_ALL_FLAG = "upgrade-apps", "upgrade-all-apps"
 
 
 class App(store.Handheld):
-    """Of every three, one keeps the old release, one is upgraded on the way, and one has only ever had the new."""
+    """Of every three, one keeps the old release while that is served, one is upgraded on the way, and one has only ever had the new."""
 
     def __init__(self, given, number, recent_sales):
         given = copy.copy(given)
-        if not [False, (given.folder / UPGRADE_FLAG).exists(), True][number % 3]:
+        if not [(given.folder / UPGRADE_ALL_FLAG).exists(), (given.folder / UPGRADE_FLAG).exists(), True][number % 3]:
             given.binary = given.old_binary
         super().__init__(given, number, recent_sales)
 

@@ -15,7 +15,7 @@ from ..rig.threads import wait_until
 from ..store.run import HOSTS, SMALL
 from .box_office import SITE, BoxOffice
 from .crossings import check_crossings
-from .devices import UPGRADE_FLAG
+from .devices import UPGRADE_ALL_FLAG, UPGRADE_FLAG
 from .releases import add_old_binary, old_binary
 
 FAULTS = ["kill_briefly", "kill_hosts", "pause", "empty_disk"]
@@ -47,6 +47,8 @@ class Upgrade:
     def __init__(self, cluster, given, old, verdict):
         self.cluster, self.given, self.verdict, self.old, self.new = cluster, given, verdict, old, given.binary
         self.servers = list(cluster.servers.values())
+        self.keeps_old_apps_out = given.format == 35
+        self.finalize_words = ["cluster", "finalize", *["--accept-keeping-out"] * self.keeps_old_apps_out]
 
     def trade(self):
         until = time.time() + self.given.seconds
@@ -93,8 +95,8 @@ class Upgrade:
 
     def finalize_with_kills(self):
         """The command dies between its two steps or in the second, and so does a server."""
-        command = subprocess.Popen([self.new, "cluster", "finalize", "--cluster", self.cluster.folder], stdout=subprocess.PIPE)
-        assert command.stdout.readline(), "finalize did not take its first step"
+        command = subprocess.Popen([self.new, *self.finalize_words, "--cluster", self.cluster.folder], stdout=subprocess.PIPE)
+        assert any(b"rolled back" in line for line in command.stdout), "finalize did not take its first step"
         time.sleep(self.cluster.draw.uniform(0, 0.01))
         command.kill()
         self.cluster.kill(self.cluster.draw.choice(self.servers), down_s=(0, 1))
@@ -104,8 +106,21 @@ class Upgrade:
         self.verdict.counts[f"a killed finalize left format {self.formats().pop()}"] += 1
 
     def finalize(self):
-        self.cluster.command("cluster", "finalize")
+        self.cluster.command(*self.finalize_words)
         self.verdict.expect("all_reach_the_format", self.formats() == {NEW_FORMAT})
+
+    def update_old_apps(self, box_office):
+        def are_named():
+            said = self.cluster.command("status", "alarms", check=False).stdout
+            return all(f"{SITE}/{name}" in said for name in box_office.old_names())
+
+        wait_until(are_named, "alarms name the apps that are kept out")
+        (self.given.folder / UPGRADE_ALL_FLAG).touch()
+        box_office.update_old_apps(self.new)
+
+    def check_crossings(self, box_office):
+        box_office.check_transfers()
+        check_crossings(box_office, {"old": self.old, "new": self.new})
 
     def meet_the_past(self, victim, old_disk):
         """The old release refuses new data. On an old disk it runs, but no peer lets it in."""
@@ -152,15 +167,23 @@ class Upgrade:
         self.roll_back()
         self.trade()
         self.roll(self.servers, self.new)
+        if self.keeps_old_apps_out:
+            self.check_crossings(box_office)
+            refusal = self.cluster.command("cluster", "finalize", check=False)
+            listed = refusal.stdout.partition("have apps of format 35")[2].split()
+            is_listed = all(f"{SITE}/{name}" in listed for name in box_office.old_names())
+            self.verdict.expect("finalize_lists_old_apps", is_listed and self.formats() == {35}, refusal)
         if not self.given.calm:
             self.finalize_with_kills()
         self.finalize()
         if not self.given.calm:
             self.meet_the_past(victim, old_disk)
         self.trade()
+        if self.keeps_old_apps_out:
+            self.update_old_apps(box_office)
         box_office.check_codes()
-        box_office.check_transfers()
-        check_crossings(box_office, {"old": self.old, "new": self.new})
+        if not self.keeps_old_apps_out:
+            self.check_crossings(box_office)
 
 
 def report_times(times, verdict):

@@ -16,7 +16,7 @@ from audit.rig.processes import Server, make_token
 from .device import Device
 from .gateway import Gateway, receive, send
 from .network import PROXY_PORT, Network, Node
-from .processes import CLONE, NEW, V35, Json, Ran, adopt, run, spawn
+from .processes import CLONE, NEW, V35, V36, Json, Ran, adopt, run, spawn
 from .verdict import eventually, until
 
 # The words that make `archive` take the day on which the cases sell.
@@ -69,6 +69,13 @@ class Cluster:
         """It runs this build, but is not finalized. So release 0.3.0 reads its backups."""
         cluster = cls(binary=V35, **layout)
         cluster.upgrade()
+        return cluster
+
+    @classmethod
+    def for_apps_of_35(cls, **layout: Any) -> Self:
+        """Release 0.4.0's servers have payments, and take apps of format 35 until `upgrade`. Commands and devices are this build's."""
+        cluster = cls(binary=V36, **layout)
+        cluster.binary = NEW
         return cluster
 
     def address(self, number: int) -> str:
@@ -231,6 +238,12 @@ class Cluster:
     def go_back(self, backup: str) -> None:
         """Starts the servers on what the last build with `restore --go-back` stored for that. It reads no backup after format 35."""
         self.restore(backup, "--go-back", binary=V35)
+
+    def go_back_at_format_35(self, backup: str) -> None:
+        """Release 0.3.0 founds the cluster too, so that its apps are still served. It is then upgraded but not finalized."""
+        self.install(V35)
+        self.go_back(backup)
+        self.upgrade()
 
     def recovery(self, *flags: str) -> Json:
         said = self.must("cluster", "recovery", "--json", *flags)

@@ -135,6 +135,9 @@ class Device:
         """Whether all that it has saved gets a receipt. That need not be shown yet."""
         return eventually(lambda: bool(self.status("server")) and not self.status("unreceived_groups"), limit_s)
 
+    def is_told_to_update(self) -> bool:
+        return "no longer serves" in (self.status("last_error") or "")
+
     def is_withheld(self) -> bool:
         """Whether all that it has is received by a cluster that shows it nothing."""
         return "recovery" in str(self.status("waiting_for"))

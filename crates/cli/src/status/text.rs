@@ -36,12 +36,6 @@ pub fn summary(Summary { cluster, fleet, attention: found }: &Summary) -> Vec<St
         format!("Devices: {} connected, of {}", fleet.connected, fleet.enrolled),
     ];
     lines.extend(formats(&cluster.servers, fleet.outdated));
-    lines.extend((fleet.kept_out > 0).then(|| {
-        format!(
-            "  Tills that can only upload until they are updated, since there are several currencies: {}",
-            fleet.kept_out
-        )
-    }));
     lines.extend(way_out(&cluster.scopes));
     lines.extend(attention(found));
     lines

@@ -7,6 +7,8 @@ use seamline_core::{Scope, ServerId, ServerInfo};
 
 /// Whether to answer in JSON.
 pub struct Json(pub bool);
+/// Whether it is accepted that devices with old apps are kept out.
+pub struct KeepOut(pub bool);
 /// Whether it is accepted that units may be sold twice.
 pub struct SellTwice(pub bool);
 /// Whether it is accepted that edits may be lost.
@@ -19,7 +21,7 @@ pub enum Change {
     /// Show the servers, the scopes and whatever is moving.
     Show(Json),
     /// End an upgrade.
-    Finalize,
+    Finalize(KeepOut),
     /// Let a new server join, and write its identity.
     AddServer(ServerId, ServerInfo),
     /// Write a server's identity afresh.

@@ -4,17 +4,21 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
+use seamline_console::OldApps;
 use seamline_core::{Format, ServerId};
 use seamline_link::LinkError;
 use seamline_server::UpgradeStep;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 
+use super::KeepOut;
 use crate::archive::list::note_earlier;
 use crate::operator::Operator;
+use crate::terminal::printable;
 
 const TARGET: Format = Format::LATEST;
 
-pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
+pub async fn run(operator: &mut Operator<'_>, keep_out: KeepOut) -> Result<()> {
+    let format = operator.format();
     // An older release then fails the handshake, and is sent no call that it cannot read.
     operator.insist_on(TARGET);
     let asked = members(operator);
@@ -25,6 +29,9 @@ pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
         "nothing was changed, since every server is needed:\n  {}",
         obstacles.join("\n  ")
     );
+    if format.serves(Format::SPOKEN_MIN) {
+        list_old_apps(operator, keep_out).await.context("nothing was changed")?;
+    }
     note_earlier(operator).await.context("nothing was changed: run this again")?;
 
     take_step(operator, UpgradeStep::Require(TARGET)).await?;
@@ -33,6 +40,33 @@ pub async fn run(operator: &mut Operator<'_>) -> Result<()> {
     ensure!(members(operator) == asked, "the cluster's servers have changed meanwhile: run this again");
     take_step(operator, UpgradeStep::Reach(TARGET)).await?;
     say!(operator, "The cluster is at format {TARGET}.");
+    Ok(())
+}
+
+/// Names the devices that the new format would keep out, and fails if any is known and the operator has not accepted that.
+async fn list_old_apps(operator: &Operator<'_>, KeepOut(is_accepted): KeepOut) -> Result<()> {
+    let OldApps { kept_out, unheard, unserved } = operator.console().old_apps(TARGET).await?;
+    let list = |heading: &str, devices: &[String]| {
+        if !devices.is_empty() {
+            say!(operator, "{heading}");
+            devices.iter().for_each(|device| say!(operator, "  {}", printable(device)));
+        }
+    };
+    list(
+        "These devices have not called since the servers started. Any with an app of format 35 will be kept out:",
+        &unheard,
+    );
+    list("These devices have apps of format 35, and will be kept out until those are updated:", &kept_out);
+    if let Some(scope) = unserved.first().filter(|_| !is_accepted) {
+        bail!(
+            "no host lists the devices of {scope}: run this again once it is served, or add --accept-keeping-out"
+        );
+    }
+    ensure!(
+        is_accepted || kept_out.is_empty(),
+        "a device that is kept out works as if offline, so a gate admits refunded tickets. Update or revoke those devices, or \
+         add --accept-keeping-out"
+    );
     Ok(())
 }
 

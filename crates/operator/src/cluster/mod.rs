@@ -30,7 +30,7 @@ use seamline_link::Proxy;
 use seamline_server::{AccessOrder, OperatorChange, Order, OrderRefusal, Overview, Ruling};
 
 pub use self::alarms::search_alarms;
-pub use self::change::{Change, DeviceChange, Json, LoseEdits, RefuseTickets, SellTwice};
+pub use self::change::{Change, DeviceChange, Json, KeepOut, LoseEdits, RefuseTickets, SellTwice};
 pub(crate) use self::shredding::erase_from_quarantine;
 use crate::Reporter;
 use crate::config::{ClusterDirectory, Config, EditionEntry, check_address};
@@ -225,7 +225,7 @@ async fn agree(
     let order = match change {
         Change::Show(Json(json)) => return show(operator, json, has_lost_orders).map(|()| None),
         Change::SetAddresses => addresses::order_for(configured, operator).await?,
-        Change::Finalize => return finalize::run(operator).await.map(|()| None),
+        Change::Finalize(keep_out) => return finalize::run(operator, keep_out).await.map(|()| None),
         Change::AddServer(id, info) => {
             check_address(id, &info.address)?;
             operator.directory().ensure_identity_possible(id)?;

@@ -15,7 +15,6 @@ use seamline_core::{
 };
 use seamline_store::disk;
 
-use super::old_tills::is_kept_out;
 use super::provenance::{Proof, Provenance, enrolment_of};
 use crate::outbox::Outbox;
 
@@ -109,9 +108,7 @@ impl Entitlement {
     /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
     pub fn still_holds(&self, identity: &Identity, current: &Current) -> disk::Result<bool> {
         let bar = bar(identity, self.presented, current)?;
-        let is_renewable = self.bar.is_none()
-            && bar == Ok(Some(Bar::Expired))
-            && !is_kept_out(identity, self.presented.link, current)?;
+        let is_renewable = self.bar.is_none() && bar == Ok(Some(Bar::Expired));
         Ok((bar == Ok(self.bar) || is_renewable)
             && current.topology.roles.edition(identity.role) == self.edition)
     }
@@ -254,6 +251,5 @@ fn bar(
         (None, _) => issued_unix_s,
     };
     let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
-    let may_only_upload = age > rulings.certificate_life || is_kept_out(identity, presented.link, current)?;
-    Ok(Ok(may_only_upload.then_some(Bar::Expired)))
+    Ok(Ok((age > rulings.certificate_life).then_some(Bar::Expired)))
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use seamline_cluster::{Absence, Current, LostRegion, OwnKnowledge, Record, Reply, RollStage, SessionId};
 use seamline_core::protocol::{Bar, ToDevice};
 use seamline_core::roll::{Delivery, Memory};
-use seamline_core::{Format, Identity, Scope, fail_point};
+use seamline_core::{Identity, Scope, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 
@@ -63,8 +63,7 @@ pub(crate) fn whole_roll(
 
 impl Sessions {
     pub(super) fn reception(&mut self, id: SessionId, current: &Current) -> Result<Reception> {
-        let Session { identity, entitlement, link, past, phase: Phase::Waiting(hello), .. } =
-            &self.sessions[&id]
+        let Session { identity, entitlement, past, phase: Phase::Waiting(hello), .. } = &self.sessions[&id]
         else {
             unreachable!("the session is waiting")
         };
@@ -76,7 +75,7 @@ impl Sessions {
         {
             return Ok(Reception::Usual);
         }
-        let (home, can_park) = (identity.home, link.agreed >= Format::V36 && entitlement.bar.is_none());
+        let (home, can_park) = (identity.home, entitlement.bar.is_none());
         Ok(if current.may_lack_lost_region()? {
             Reception::NotYet
         } else if !self.lost_history.region.awaits(home) {
@@ -141,6 +140,13 @@ impl Sessions {
         self.note_reply(id, reply, current)
     }
 
+    pub(super) fn tell_region_roll_of_old_app(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        if !self.lost_history.region.awaits(self.sessions[&id].identity.home) {
+            return Ok(());
+        }
+        self.note_reply(id, Err(Absence::OldLibrary), current)
+    }
+
     fn note_reply(&mut self, id: SessionId, reply: Reply, current: &Current) -> Result<()> {
         let (device, region) = (self.sessions[&id].identity.device, &self.lost_history.region);
         if region.reply(device, current)?.is_ok() {
@@ -192,7 +198,7 @@ impl Sessions {
     fn ask_devices(&mut self, region: &LostRegion, current: &Current) -> Result<()> {
         let is_due = |session: &Session| {
             let is_in = matches!(session.phase, Phase::Open(_)) || session.attendance.is_held;
-            (is_in || session.entitlement.bar.is_some() || session.link.agreed < Format::V36)
+            (is_in || session.entitlement.bar.is_some())
                 && session.attendance.asked_for < region.number()
                 && region.awaits(session.identity.home)
         };
@@ -200,9 +206,6 @@ impl Sessions {
             let session = self.sessions.get_mut(&id).expect("it was just listed");
             session.attendance.asked_for = region.number();
             match session.entitlement.bar {
-                _ if session.link.agreed < Format::V36 => {
-                    self.note_reply(id, Err(Absence::OldLibrary), current)?
-                }
                 // The roll itself says so.
                 Some(Bar::Revoked) => {}
                 Some(Bar::Expired | Bar::Unproven) => self.note_reply(id, Err(Absence::Revoked), current)?,

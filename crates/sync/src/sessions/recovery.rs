@@ -93,6 +93,19 @@ impl Sessions {
         if is_unlisted && stage == RecoveryStage::Whole { self.detain(id, current) } else { Ok(()) }
     }
 
+    /// Says why a device that the recovery waits for cannot answer.
+    pub(super) fn tell_recovery_of_old_app(&mut self, id: SessionId, current: &Current) -> Result<()> {
+        let root = current.topology.root;
+        if current.recovery_stage()?.is_some()
+            && let Some(recovery) = Recovery::load(current.state, root)?
+            && let absence = missing(&recovery, &self.sessions[&id].identity, Reason::Absent)
+            && current.state.row(root, &absence.key())?.is_written()
+        {
+            self.note_missing(id, &recovery, Reason::OldLibrary, current)?;
+        }
+        Ok(())
+    }
+
     /// Sends a stranger's late groups into quarantine. They may rest on those of another, and nobody has accepted that.
     fn detain(&mut self, id: SessionId, current: &Current) -> Result<()> {
         let home = self.sessions[&id].identity.home;

@@ -4,7 +4,6 @@
 //! that changes its currency has its old prices refused, and not taken for new ones.
 //!
 //! The root has a row for each currency, which is written with the first price or scope that names it. A sale can name no other.
-//! By those rows, servers keep a second currency from tills of format 35.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,6 @@
 //! The takings as format 35 asks for them and gives them: with no currency, tip or tax.
 //!
-//! A device of that format adds up all that it is told. So it is told only of the currency with the most payments, and of
-//! those that name none. It hears of the others as rows that it cannot read.
+//! A cluster at that format has no currencies. If a question crosses its `finalize`, a payment that names one counts as unreadable.
 
 use std::collections::BTreeMap;
 
@@ -31,20 +30,11 @@ pub(super) fn join(tally: &mut Tally, answer: &[u8]) {
 
 fn answer(_: &[u8], parts: Parts<'_>) -> Vec<u8> {
     let tally = Tally::of_parts(parts);
-    let (mut unreadable, sums) = (tally.unreadable, Vec::from_iter(tally.into_sums()));
-    let mut counts = BTreeMap::<_, u64>::new();
-    for (currency, _, sum) in &sums {
-        let count = counts.entry(*currency).or_default();
-        *count = count.saturating_add(sum.payments);
-    }
-    let named = counts.into_iter().filter(|(currency, _)| currency.is_some());
-    let main = named.max_by_key(|(_, count)| *count).and_then(|(currency, _)| currency);
-    let mut told = Tally::default();
-    for (currency, whose, sum) in sums {
-        if currency.is_none() || currency == main {
-            told.add_sum(None, whose, sum.into());
-        } else {
-            unreadable = unreadable.saturating_add(sum.payments);
+    let (mut unreadable, mut told) = (tally.unreadable, Tally::default());
+    for (currency, whose, sum) in tally.into_sums() {
+        match currency {
+            None => told.add_sum(None, whose, sum.into()),
+            Some(_) => unreadable = unreadable.saturating_add(sum.payments),
         }
     }
     let sums = told.into_sums().map(|(_, whose, sum)| (whose, sum)).filter(|(_, sum)| *sum != Sum::default());

@@ -100,10 +100,9 @@ impl Attendant {
 impl Sessions {
     /// Whether a session may stay although this server is no host of its home. A barred device is for a host to judge.
     pub(super) fn may_park(&self, id: SessionId, current: &Current) -> bool {
-        let Session { identity, entitlement, link, .. } = &self.sessions[&id];
+        let Session { identity, entitlement, .. } = &self.sessions[&id];
         self.parking.unserved.contains_key(&identity.home)
             && current.state.hosts(identity.home)
-            && link.agreed >= Format::V36
             && entitlement.bar.is_none()
     }
 
