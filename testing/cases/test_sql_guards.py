@@ -87,3 +87,26 @@ def test_status_knows_of_the_refund_before_it() -> None:
     refund, status = [desk.pipeline([it])[0] for it in requests] if CONTROL else desk.pipeline(requests)
     is_received = desk.has_receipt(refund["group"])
     expect(is_received or not status["synced"], f"the refund has no receipt, and the status that followed it is {status}")
+
+
+@mark.fixed("latch-1")
+@mark.parametrize("way", ["edits", "spend", "void"])
+def test_no_sale_waits_for_queries_by_way_of_other_requests(way: str) -> None:
+    """If each change waited for the endless query before it, the first query would time out before the sale."""
+    cluster = Cluster()
+    cluster.office(cap=5)
+    till = cluster.device("operator", "till")
+    till.hold("cap", count=5)
+    last, edits = till.offline().sell("last", BEER)["sale"], [{"set": "basket/1", "value": "paid"}]
+    endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n"
+    queries = []
+    for _ in range(12):
+        queries.append(till.send("sql", sql=endless, timeout_ms=10_000))
+        if not CONTROL:
+            till.send("void", sale=last) if way == "void" else till.send("commit", edits=edits)
+    if way == "spend":
+        sold = till.attempt("spend", needs=[{"item": "cap", "count": 1}], edits=edits)
+    else:
+        sold = till.offer(1, BEER, edits=edits if way == "edits" else [])
+    assert result(sold) == "confirmed", sold
+    expect(queries[0] not in till.lines.answers, "the sale has waited for longer than a query may run")

@@ -9,7 +9,15 @@ use crate::request::{Confirm, Edit, Op, Refund, Scan, Sell, Units};
 impl Dialogue {
     pub(super) fn subject_of(&self, op: &Op) -> Subject {
         let subject = self.subject_apart_from_queries(op);
-        if follows_queries(op) { subject.following_queries() } else { subject }
+        match op {
+            Op::Sell(_) | Op::Reserve(_) | Op::Confirm(_) | Op::Upgrade(_) | Op::Spend(_) | Op::Scan(_) => {
+                subject.urgent()
+            }
+            Op::Commit(_) | Op::Refund(_) | Op::Void(_) | Op::Correct(_) | Op::Transfer(_) | Op::Erase(_) => {
+                subject.following_queries()
+            }
+            _ => subject,
+        }
     }
 
     fn subject_apart_from_queries(&self, op: &Op) -> Subject {
@@ -83,12 +91,4 @@ impl Dialogue {
         let home = self.commands.device.home();
         units.into_iter().filter_map(move |units| units.clone().need(home).ok())
     }
-}
-
-/// All that changes rows, but for what a customer stands waiting for: a sale or a scan.
-fn follows_queries(op: &Op) -> bool {
-    matches!(
-        op,
-        Op::Commit(_) | Op::Refund(_) | Op::Void(_) | Op::Correct(_) | Op::Transfer(_) | Op::Erase(_)
-    )
 }

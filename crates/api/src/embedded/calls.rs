@@ -133,7 +133,7 @@ impl Calls {
                 let dialogue = self.dialogue()?;
                 let subject = match &call {
                     Call::Transact {} => Subject::APP_ROWS.following_queries(),
-                    Call::Spend { needs, .. } => Subject::APP_ROWS.taking(dialogue.needs(needs)),
+                    Call::Spend { needs, .. } => Subject::APP_ROWS.taking(dialogue.needs(needs)).urgent(),
                     Call::Received { .. } => Subject::ALL_BEFORE,
                     _ => Subject::EVERYTHING,
                 };

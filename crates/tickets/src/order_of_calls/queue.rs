@@ -69,7 +69,9 @@ impl Queue {
         if self.looking.first() == Some(&number) {
             let Some(earlier) = self.call_to_follow(number, unreserved_units) else { return true };
             self.call(earlier).followers.push(number);
-            self.end_look(number, Vec::new());
+            // That one may be waiting for a query, which it now passes.
+            let is_hurried = self.call(number).subject.is_urgent() && self.call(earlier).subject.hurry();
+            self.end_look(number, Vec::from_iter(is_hurried.then_some(earlier)));
         }
         self.call(number).waker = Some(waker.clone());
         false
@@ -112,8 +114,10 @@ impl Queue {
     /// Has some calls look again, and wakes the first of all that must.
     fn end_look(&mut self, number: CallNumber, followers: Vec<CallNumber>) {
         self.looking.remove(&number);
-        // One may have been cancelled.
-        self.looking.extend(followers.into_iter().filter(|follower| self.calls.contains_key(follower)));
+        // One may have been cancelled, or have been hurried past this call.
+        let is_waiting =
+            |follower: &CallNumber| self.calls.get(follower).is_some_and(|call| !call.has_started);
+        self.looking.extend(followers.into_iter().filter(is_waiting));
         if let Some(&first) = self.looking.first()
             && let Some(waker) = self.call(first).waker.take()
         {

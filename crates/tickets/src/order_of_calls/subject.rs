@@ -15,7 +15,16 @@ pub struct Subject {
     kind: Kind,
     /// The units that it may take from the device's rights.
     needs: Vec<Need>,
-    follows_queries: bool,
+    pace: Pace,
+}
+
+/// How a call stands to earlier queries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    FollowsQueries,
+    PassesQueries,
+    /// It passes them, and so does every call that it waits for.
+    Urgent,
 }
 
 #[derive(Debug, Clone)]
@@ -83,11 +92,25 @@ impl Subject {
     /// It changes what a query would find, and can wait for one. A sale or a scan never does, nor a call that every
     /// sale would then wait for.
     pub fn following_queries(self) -> Self {
-        Self { follows_queries: !matches!(self.kind, Kind::Everything), ..self }
+        if matches!(self.kind, Kind::Everything) { self } else { Self { pace: Pace::FollowsQueries, ..self } }
+    }
+
+    /// A customer stands waiting for it, so no query may hold it up, not even by way of other calls.
+    pub fn urgent(self) -> Self {
+        Self { pace: Pace::Urgent, ..self }
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.pace == Pace::Urgent
+    }
+
+    /// Makes it urgent, and says whether that is new.
+    pub(super) fn hurry(&mut self) -> bool {
+        std::mem::replace(&mut self.pace, Pace::Urgent) != Pace::Urgent
     }
 
     const fn of(kind: Kind) -> Self {
-        Self { kind, needs: Vec::new(), follows_queries: false }
+        Self { kind, needs: Vec::new(), pace: Pace::PassesQueries }
     }
 
     /// Whether it must follow an earlier call, whatever the device holds.
@@ -95,7 +118,7 @@ impl Subject {
         use Kind::{AllBefore, AllSales, AppRows, Everything, Query, Sale};
         match (&self.kind, &earlier.kind) {
             (_, AllBefore) => false,
-            (_, Query) => self.follows_queries,
+            (_, Query) => self.pace == Pace::FollowsQueries,
             (Everything | AllBefore | Query, _) | (_, Everything) | (AppRows, AppRows) => true,
             (AppRows, _) | (_, AppRows) => false,
             (AllSales, _) | (_, AllSales) => true,

@@ -16,11 +16,12 @@ fn subject(words: &str) -> Subject {
         item => Need::count(name().site, item, 1),
     });
     match words[0] {
-        "sell" => Subject::selling(&name()).taking(needs),
-        "void" => Subject::voiding(&name()),
+        "sell" => Subject::selling(&name()).taking(needs).urgent(),
+        "void" => Subject::voiding(&name()).following_queries(),
+        "sql" => Subject::QUERY,
         "takings" => Subject::ALL_SALES,
         "sync" => Subject::ALL_BEFORE,
-        "commit" => Subject::rows(&[words[1].to_owned()]),
+        "commit" => Subject::rows(&[words[1].to_owned()]).following_queries(),
         _ => Subject::sale(&name()).taking(needs),
     }
 }
@@ -130,4 +131,12 @@ fn a_query_is_followed_by_a_change_and_by_nothing_that_every_sale_follows() {
     );
     let passing = [Subject::selling(&name), Subject::QUERY, Subject::EVERYTHING.following_queries()];
     assert!(!passing.into_iter().any(follows));
+}
+
+#[tokio::test]
+async fn a_sale_takes_the_calls_that_it_follows_past_a_query_and_no_others() {
+    assert_eq!(effects("sql ?, void 1, commit a").await, "| 0 1 2");
+    assert_eq!(effects("sql ?, void 1, commit a, sell 2").await, "1 3 | 0 2");
+    assert_eq!(effects("sql ?, void 1, sql ?, void 1, takings, sell 3").await, "1 3 4 5 | 0 2");
+    assert_eq!(effects("sql ?, void 1 ?, sell 1").await, "| 0 1 2");
 }
