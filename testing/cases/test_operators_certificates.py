@@ -2,7 +2,7 @@
 
 import shutil
 
-from cases.rig import CONTROL, V35, Cluster, Device, eventually, expect, run, until
+from cases.rig import CONTROL, V35, V36, Cluster, Device, eventually, expect, run, until
 from cases.test_root_in_a_safe import lock_away
 from pytest import mark
 
@@ -57,3 +57,15 @@ def test_the_importer_that_an_earlier_release_kept_ends_with_the_first_certifica
     kept.open()
     expect(not (cluster.folder / "importer").exists(), "the directory still has an operator's device")
     expect(CONTROL or eventually(lambda: kept.status("barred"), 30), "a copy of that device can still change stock")
+
+
+@mark.fixed("latch-2")
+def test_an_import_of_an_earlier_release_that_reached_no_server_stops_no_later_one() -> None:
+    cluster, catalog = Cluster(binary=V36), CATALOG.format(item="pass", price="45.00")
+    cluster.kill()
+    if not CONTROL:
+        assert not cluster.load(catalog).worked and (cluster.folder / "importer").exists()
+    cluster.install()
+    cluster.start()
+    cluster.wait_until_well()
+    expect(*cluster.load(catalog))

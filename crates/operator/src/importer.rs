@@ -6,7 +6,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use seamline_device::{Device, Options, Role};
+use seamline_device::{Device, Error, Options, Role};
 use seamline_server::Order;
 
 use crate::cluster::revocation;
@@ -37,18 +37,23 @@ pub async fn end_kept(operator: &mut Operator<'_>) -> Result<()> {
         return Ok(());
     }
     // Its outbox can have only part of an import that was cut short, which is finished by running it again.
-    let device = Device::open(Options { is_offline: true, ..Options::new(&path) }).await.with_context(|| {
-        format!(
-            "cannot revoke the device in {}: revoke `{NAME}` with `seamline cluster revoke`, and delete it",
-            path.display()
-        )
-    })?;
+    let delete = || fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()));
+    let device = match Device::open(Options { is_offline: true, ..Options::new(&path) }).await {
+        // An import that reached no server left it, with no certificate.
+        Err(Error::NotEnrolled(_)) => return delete(),
+        opened => opened.with_context(|| {
+            format!(
+                "cannot revoke the device in {}: revoke `{NAME}` with `seamline cluster revoke`, and delete it",
+                path.display()
+            )
+        })?,
+    };
     let id = device.identity().device;
     device.close().await;
     if let Some(order) = revocation::run(operator, id).await? {
         operator.until_agreed(&Order::Access(order)).await?;
     }
-    fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+    delete()?;
     say!(
         operator,
         "Device {id}, which an earlier release kept in {}, is revoked and deleted.",
