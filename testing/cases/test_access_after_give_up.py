@@ -51,6 +51,22 @@ def test_a_token_that_was_used_in_a_regions_last_moments_makes_no_second_device(
     expect(eventually(lambda: not are_both_served() or is_named(), 20, 2), "one token has made two supervisors, and nothing tells of it")
 
 
+@mark.fixed("badge-1")
+def test_a_token_that_has_enrolled_on_both_sides_of_a_force_raises_an_alarm() -> None:
+    cluster = Cluster(is_proxied=True, tour=[3, 4, 5])
+    token = cluster.token("desk", "supervisor")
+    cluster.split({1, 2, "desk"}, {3, 4, 5, "twin"})
+    desk = Device("desk", cluster.network.proxy("desk")).open("--token", token)
+    assert desk.syncs()
+    desk.offline()
+    cluster.kill(1, 2)
+    until(lambda: cluster.command("cluster", "force-seam", "north", FLAG).worked, 1)
+    assert Device("twin", cluster.network.proxy("twin")).open("--token", token).syncs()
+    cluster.network.split()
+    desk.online()
+    expect(cluster.alarm_names("its token has made two devices"), "one token has made two supervisors, and nothing tells of it")
+
+
 @mark.fixed("badge-3")
 def test_an_expired_till_that_has_delivered_is_not_said_to_be_absent_from_the_roll_call() -> None:
     cluster = three_regions()
@@ -65,3 +81,20 @@ def test_an_expired_till_that_has_delivered_is_not_said_to_be_absent_from_the_ro
     until(lambda: not till.status("unreceived_groups"))
     worked, said = cluster.command(*GIVE_UP)
     expect(worked or "expired" in said or "reinstate" in said, f"the till has delivered everything, and the operator reads: {said}")
+
+
+@mark.fixed("mesa-2")
+def test_an_acceptance_that_the_root_must_agree_works_during_a_recovery() -> None:
+    cluster = three_regions()
+    till, absent = cluster.device("till"), cluster.device("till", "absent")
+    sale = till.offline().sell(1, BEER)
+    cluster.must("cluster", "revoke", "north/till")
+    till.online()
+    until(lambda: till.has_receipt(sale["group"]))
+    backup = cluster.backup()
+    absent.kill()
+    cluster.restore(backup)
+    assert cluster.recovery()["stage"] == "open"
+    expect(eventually(lambda: cluster.command("cluster", "accept", till.id).worked, 60, 1), "nothing can be accepted")
+    cluster.recovery("--accept-losing-edits")
+    expect(eventually(lambda: sale["sale"] in cluster.confirmed(), 30, 1), "the accepted sale is not in the books")

@@ -123,6 +123,13 @@ impl Entitlement {
         provenance.map_or(Ok(None), |it| it.news(identity, (issuance, unix_s), current))
     }
 
+    /// Whether another key has enrolled with this device's token, which a seam that has lost decisions can let happen.
+    pub fn has_twin(&self, identity: &Identity, current: &Current) -> disk::Result<bool> {
+        let Some(provenance) = self.presented.provenance else { return Ok(false) };
+        Ok(enrolment_of(identity, current)?.is_some_and(|it| it.key_hash != provenance.key_hash)
+            && provenance.prove(identity, self.presented.issuance, current)? == Proof::Namesake)
+    }
+
     /// The device's enrolment as it should be once its certificate is renewed now.
     pub fn renewed_enrolment(
         &self,
