@@ -31,7 +31,8 @@ def test_a_till_that_is_upgraded_offline_sells_what_it_holds():
 
 @mark.fixed("census-5")
 def test_an_unlimited_item_gets_a_new_price_while_its_seam_is_paused():
-    cluster, catalog = Cluster(), "scope,item,stock,price\nnorth,ale,unlimited,{}\n"
+    # The root has other voters, since each import enrols a device there.
+    cluster, catalog = Cluster(tour=[4, 5, 6]), "scope,item,stock,price\nnorth,ale,unlimited,{}\n"
     cluster.load(catalog.format("4.00")).must()
     if not CONTROL:  # The seam pauses as in K64.
         cluster.kill(2, 3)

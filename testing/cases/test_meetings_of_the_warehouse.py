@@ -134,7 +134,8 @@ def test_the_warehouse_follows_a_region_that_is_given_up_and_its_till_that_calls
     until(lambda: "tour" in cluster.leaders(*SURVIVORS) and not till.status("unreceived_groups"))
     assert "has not called" in cluster.command(*GIVE_UP).said
     worked, said = cluster.command("erase", sale)
-    expect(not worked and "KEEP those disks" in said, "an erasure passes over parked edits, or tells the operator to wipe them")
+    names_the_wait = "waits for the devices of region a" in said and "empty disk" not in said
+    expect(not worked and names_the_wait, "an erasure passes over parked edits, or tells the operator to wipe them")
     cluster.must(*GIVE_UP, FLAG)
     assert till.syncs()
     expect_takings(postgres, desk, 2100, 1)

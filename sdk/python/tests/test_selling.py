@@ -82,8 +82,9 @@ def test_a_ticket_from_till_to_gate(device: Device, operator: Device, name: str)
         till.refund(sale)
 
 
-def test_a_counted_item_admits_only_if_its_offer_says_so(device: Device, name: str) -> None:
-    till, gate, need = Till(device), Gate(device, name, DEADLINE), Need(scope="tour", item="t-shirt")
+def test_a_counted_item_admits_only_if_its_offer_says_so(device: Device, operator: Device, name: str) -> None:
+    operator.create_item("north", name, stock=2)
+    till, gate, need = Till(device), Gate(device, name, DEADLINE), Need(scope="north", item=name)
     for offer, verdict in (Offer(need=need, price=1), Verdict.VOID), (Offer(need=need, price=2, admits=True), Verdict.ADMITTED):
         sold = till.sell(f"north/{name}/box/{offer.price}", [offer], wait=DEADLINE)
         assert isinstance(sold, tickets.Confirmed)

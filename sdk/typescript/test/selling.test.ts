@@ -107,7 +107,10 @@ test("a gate with no network admits by a signed code, and the takings agree", as
   await using device = await enrol("supervisor", directory(), "box");
   const [till, gate] = [new Till(device), await Gate.open(offline, day)];
   const drawer = { cashier: "Ada", tender: "cash" };
-  const receipt = await till.sell(`north/${day}/box/1`, [{ ...SHIRT, count: 2, admits: true }], { codes: true, ...drawer, ...WAIT });
+  await using operator = await enrol("operator");
+  await operator.stock.create("north", [{ item: day, count: 2 }], PATIENT);
+  const passes = { item: day, price: 1500, count: 2, admits: true };
+  const receipt = await till.sell(`north/${day}/box/1`, [passes], { codes: true, ...drawer, ...WAIT });
   assert(receipt.outcome === "confirmed");
   const [one, two] = receipt.codes!.map(({ code }) => code) as [string, string];
 
