@@ -101,3 +101,14 @@ def test_a_dry_run_shows_each_price_as_people_write_it() -> None:
     cluster, _ = site_in("GBP")
     said = cluster.load(f"{','.join(HEADER)},currency\nnorth,cap,unlimited,45.00,\nnorth,fan,unlimited,4500,JPY\n", "--dry-run").must()
     expect("45.00 GBP" in said and "4500 JPY" in said, said)
+
+
+@mark.fixed("ford-3")
+@mark.parametrize("currency, shown", [("CHF", "[$SFr.-807]\\ #,##0.00"), ("CHF", "[$fr.-100C]\\ #,##0.00"), ("GBP", '0.00" inc. VAT"')])
+def test_a_format_that_shows_no_other_currency_is_read(currency: str, shown: str) -> None:
+    cluster, office = site_in(currency)
+    write_workbook("prices.xlsx", [HEADER, ["north", "cap", "unlimited", (120.75, "0.00" if CONTROL else shown)]])
+    worked, said = cluster.load_file("prices.xlsx")
+    expect(worked and listing(office, "cap")["price"] == 12075, said)
+    write_workbook("euros.xlsx", [HEADER, ["north", "mug", "unlimited", (120.75, '"TTC "0.00" €"')]])
+    expect("has €" in cluster.load_file("euros.xlsx").said, "a tax's name hides the sign after it")

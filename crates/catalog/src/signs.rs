@@ -26,7 +26,7 @@ const SIGNS: [(&str, &str); 25] = [
     ("MX$", "MXN"),
     ("R$", "BRL"),
     ("kr Kr", "DKK ISK NOK SEK"),
-    ("Fr", "CHF XAF XOF XPF"),
+    ("Fr fr SFr", "CHF XAF XOF XPF"),
     ("zł", "PLN"),
     ("Kč", "CZK"),
     ("Ft", "HUF"),
@@ -38,9 +38,11 @@ const SIGNS: [(&str, &str); 25] = [
     ("₪", "ILS"),
     ("₱", "PHP"),
 ];
+/// Names of taxes, which look like codes.
+const TAXES: [&str; 6] = ["BTW", "GST", "IVA", "TTC", "TVA", "VAT"];
 /// A symbol, a code, or one of the words in [`SIGNS`].
 static SIGN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"\b[A-Z]{1,2}\$|[\p{Sc}円元]|\b(?:[A-Z]{3}|[Kk]r|Fr|zł|Kč|Ft|lei|Rs|руб)\b")
+    Regex::new(r"\b[A-Z]{1,2}\$|[\p{Sc}円元]|\b(?:[A-Z]{3}|[Kk]r|S?Fr|fr|zł|Kč|Ft|lei|Rs|руб)\b")
         .expect("the pattern is valid")
 });
 
@@ -58,7 +60,8 @@ pub struct Signs<'a> {
 impl Sign {
     /// The first in the text that a cell shows.
     pub fn in_text(text: &str) -> Option<Self> {
-        SIGN.find(&text.replace(char::is_numeric, " ")).map(|it| Self(it.as_str().to_owned()))
+        let text = text.replace(char::is_numeric, " ");
+        SIGN.find_iter(&text).map(|it| it.as_str()).find(|it| !TAXES.contains(it)).map(|it| Self(it.into()))
     }
 
     /// What a format says is a currency's sign, whether or not it is known here.
