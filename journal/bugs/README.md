@@ -66,6 +66,8 @@
 - [K98: an app cannot be rolled back (open)](K98-no-way-back-for-an-app.md)
 - [No audit ran a restore with default flags](K99-no-audit-of-a-plain-restore.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
+- [N21: the warehouse's takings kept some of what a restore lost, and it deleted the rest](N21-what-a-restore-lost.md)
+- [W10: an imported pass was paid for, and had no code](W10-pass-with-no-code.md)
 - [A server that was shut out went on countersigning](a-shut-out-countersigner.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
 - [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
@@ -80,16 +82,30 @@
 - [answers-5: the lab counted a flash sale's entries at a seam that did not sell it](answers-5-rush-at-a-stock-scope.md)
 - [answers-6: a long basket above its role's rate of claims still stayed pending for good](answers-6-basket-in-several-turns.md)
 - [apt-lock: `install-prerequisites` failed while another program held apt's lock](apt-lock-prerequisites.md)
+- [archived-export: `export --orders` of an archived day left orders out, and said nothing](archived-export-orders-left-out.md)
 - [archiving-1: an archived sale passed for one that had yet to arrive](archiving-1-absent-sales.md)
 - [audit-1: the audit could fail by chance](audit-1-first-read.md)
 - [audit-2: two more tests could fail by chance](audit-2-killed-in-a-sync.md)
 - [audit-3: the audit took a copy to have a group that was not yet saved](audit-3-unsaved-in-a-copy.md)
 - [A backup failed just after a server had died](backup-just-after-a-death.md)
+- [badge-1: one token made two devices after a give-up](badge-1-token-used-in-a-lost-region.md)
+- [badge-2: a desk that knew of its revocation confirmed a transfer](badge-2-revoked-desk-changes-sales.md)
+- [badge-3: an expired till that had delivered "has not called"](badge-3-expired-till-in-a-roll-call.md)
 - [basket-1: a prepared till got nothing, for good, beside one whose demand had passed](basket-1-lapsed-demand-keeps-its-share.md)
 - [blind-1: a basket with more lines than its role's rate of claims was never sold](blind-1-basket-above-the-rate.md)
 - [blind-2: pending sales at a role's limit could keep each other pending for ever](blind-2-pending-sales-at-the-limit.md)
 - [blind-3: the end of a shift missed what an earlier run had claimed at another site](blind-3-shift-forgets-other-sites.md)
 - [blind-4: a pending sale's own earlier claim could keep it from recalled seats for ever](blind-4-put-off-claim-blocks-its-retries.md)
+- [booth-1: revoking a lost gateway turned away web customers](booth-1-revoked-gateways-codes.md)
+- [booth-2: `warehouse --once` succeeded with 3 of 60 sales](booth-2-once-before-catching-up.md)
+- [booth-3: `/readyz` was 200 while a gateway was shown nothing](booth-3-ready-in-a-recovery.md)
+- [booth-5: `watch_audit` never told of a correction](booth-5-audit-misses-a-correction.md)
+- [booth-6: `--days` with `--follow order/` streamed half sales](booth-6-half-sales.md)
+- [booth-7: `"places":null` refunded the whole order](booth-7-null-places.md)
+- [booth-8: an app's `forget_memos` wiped its till's](booth-8-apps-forget-the-tills-memos.md)
+- [booth-9: the warehouse booked a refund of another site's order to a till that does not exist](booth-9-refund-booked-to-no-till.md)
+- [booth-10: a gateway that was moved sold nothing](booth-10-moved-gateway-waits-for-itself.md)
+- [booth-11: changing `--days` dropped the old day's last sales in silence](booth-11-days-changed-unsent.md)
 - [bounds-1: fingerprints were never forgotten (partly fixed)](bounds-1-fingerprints.md)
 - [bounds-2: every replaced version left a note for good](bounds-2-notes.md)
 - [bounds-3: fingerprints grow while a member is away (open)](bounds-3-absent-member.md)
@@ -105,6 +121,16 @@
 - [boxoffice-7: an expired reservation passes for confirmed](boxoffice-7-expired-passes-for-confirmed.md)
 - [boxoffice-8, outside-12, stress-10: a search missed names in capitals](boxoffice-8-folding-names.md)
 - [boxoffice-9: an empty `matching` erased everybody](boxoffice-9-empty-matching.md)
+- [browser-1: a page confirmed sales after its site's data was cleared](browser-1-cleared-site-data.md)
+- [browser-2: a full disk panicked a page's worker](browser-2-full-disk-panic.md)
+- [browser-3: a page saved other values than it was given](browser-3-values-by-reference.md)
+- [browser-4: a procedure ran again at every restart](browser-4-procedure-repeated.md)
+- [browser-5: behind a frozen tab, a live query skipped a change](browser-5-live-query-skips.md)
+- [browser-6: following a link stopped every other tab for ten minutes](browser-6-followed-link.md)
+- [browser-8: on a full disk a page did not open](browser-8-full-disk-open.md)
+- [browser-9: calls waited for ever behind a frozen heir](browser-9-frozen-heir.md)
+- [browser-10: a takeover during an outage killed the tab](browser-10-takeover-offline.md)
+- [browser-11: a second tab ignored its token](browser-11-token-in-a-second-tab.md)
 - [busy-1: a busy till fell behind, and stayed there](busy-1-till-falls-behind.md)
 - [census-1: after going back and a later restore, a restarted till never delivered again](census-1-till-stuck-at-a-stand-in.md)
 - [census-2: a reinstated importer was refused for good](census-2-reinstated-importer-refused.md)
@@ -114,6 +140,9 @@
 - [census-6: a restore after `--go-back` raised a false `LostHistory`](census-6-false-gap-after-going-back.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
+- [class-1: a pending sale was declined as sold out during a roll call](class-1-declined-during-a-roll-call.md)
+- [class-2: `remove-server` lets go of the only copy outside a silent region](class-2-removal-of-the-only-far-copy.md)
+- [class-4: a backup passed for whole during a recovery](class-4-whole-backup-during-a-recovery.md)
 - [clients-1: a retried change to the catalog undid a later one](clients-1-catalog-retry-acts-twice.md)
 - [clients-3 and operator-13: an archived sale is `ended`](clients-3-archived-sale-is-ended.md)
 - [clients-4: a cancelled `settle` lost its answer](clients-4-cancelled-settle.md)
@@ -236,6 +265,7 @@
 - [drawer-5: a pending sale was confirmed with a closed unlimited line](drawer-5-closed-unlimited-line.md)
 - [drawer-6: a pending pass that said `admits` got no days](drawer-6-pending-pass-without-days.md)
 - [drawer-7: a restored till sold a retry again if its customer had changed](drawer-7-retry-with-a-changed-customer.md)
+- [dumped-step: after a dump, a lost sale could outlast a reset](dumped-step-lost-sale-outlasts-a-reset.md)
 - [encore-1: a gateway's key added stock twice after two restores](encore-1-key-adds-twice.md)
 - [encore-2: a failed move let a revoked desk's reprints admit](encore-2-failed-move-keeps-reprints.md)
 - [encore-3: with two servers dead nobody heard "sold out", and a till sold a stocked item as unlimited](encore-3-probe-gets-no-answer.md)
@@ -255,9 +285,28 @@
 - [famine-1: under heavy slowness, doomed pending sales queued for another line's last unit](famine-1-doomed-sales-queue.md)
 - [famine-2: a pending sale repeats a claim whose refusal can never be final](famine-2-stale-claim-insists.md)
 - [A till's pending sales waited for each other in a famine](famine-pending-sales-in-a-circle.md)
+- [far-1: a seat that was created again during a roll call sold twice](far-1-stock-changes-in-a-roll-call.md)
+- [far-2: an uplink that returns for a moment stops a site](far-2-uplink-returns-for-a-moment.md)
+- [far-3: after a region's loss, one disk takes a site and its parked sales](far-3-one-disk-takes-a-site.md)
+- [far-4: a seam whose last handover was lost could never be forced](far-4-lost-handover.md)
+- [far-5: a site that had just left a region was left out of its roll call](far-5-site-that-had-just-left.md)
+- [far-6: a reinstated till was left out of a roll call](far-6-reinstated-till.md)
+- [far-7: a former far host drops its copy before the next has any](far-7-former-far-host-drops-its-copy.md)
+- [far-9: a backup and an export passed for whole during a roll call](far-9-whole-backup-during-a-roll-call.md)
+- [far-12: a new server under a lost region's name blocked the flag](far-12-new-server-blocks-the-flag.md)
 - [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
 - [field-5, field-6: `erase` succeeded and left somebody, and a search missed other keyboards](field-5-erase-left-whom-a-search-finds.md)
 - [field-8: `import` read another number than its cell or line showed](field-8-import-read-another-number.md)
+- [field-11: behind a pooler, the warehouse counted payments twice](field-11-payments-twice-behind-a-pooler.md)
+- [field-12, field-17: euros were listed as pounds, and dollars as kronor](field-12-signs-of-other-currencies.md)
+- [field-13: after a power cut of PostgreSQL, the warehouse hung for two hours](field-13-dark-database.md)
+- [field-14: after a failover, a quiet site's last sales stayed out of the tables](field-14-short-after-a-failover.md)
+- [field-15, field-16: a price and its currency changed apart](field-15-currency-without-its-price.md)
+- [field-18: a failed backup was stored if the upload had a time limit](field-18-failed-backup-stored.md)
+- [field-19: a backup hung if its command asked for a passphrase](field-19-backup-hangs-at-a-passphrase.md)
+- [field-20: a renewed certificate was never read again after one failure](field-20-renewal-never-read-again.md)
+- [field-22: the warehouse could not write to a database that publishes all its tables](field-22-database-that-publishes.md)
+- [field-23: a role that owns only the schema `seamline` was refused](field-23-role-that-owns-its-schema.md)
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
 - [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
 - [files-3: after a salvage, `void` took back an old sale](files-3-second-copy-out-of-order.md)
@@ -265,6 +314,7 @@
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
 - [forcing-3: a partition raised the alarm of a lost decision](forcing-3-takeover-alarm.md)
 - [forcing-4: a server took a vouch for its emptied disk](forcing-4-emptied-disk-vouched-for.md)
+- [ford-3: `import` took `SFr.` and `VAT` for other currencies](ford-3-formats-taken-for-other-currencies.md)
 - [foreign-1: a request that was made on waking could wait for as long as the device had slept](foreign-1-request-after-a-sleep.md)
 - [foreign-2: the gateway gave up on a page that was arriving](foreign-2-gateway-gives-up-a-page.md)
 - [foreign-3: an operator's command failed on a thin link](foreign-3-operator-on-a-thin-link.md)
@@ -286,6 +336,7 @@
 - [give-up-parked: hosts that were well were called silent](give-up-parked.md)
 - [give-up-release: `release-frozen` ran during a lost region's roll call](give-up-release.md)
 - [give-up-resale: a region's flag showed effects before their causes, and a resale counted as a double spend](give-up-resale.md)
+- [give-up-view-goes-back: a view went back at a give-up's flag](give-up-view-goes-back.md)
 - [give-up-vouch: a true vouch was refused for ten minutes after a lost region's till had called](give-up-vouch.md)
 - [go-back-34: a device of format 34 gave up sales from before the backup](go-back-34-old-app-gives-up-all.md)
 - [guards-1: a site that was cut off refused a sale that its own slice covered](guards-1-last-units-of-a-slice.md)
@@ -364,6 +415,8 @@
 - [last-look-2: a second restore of one backup needs a needless flag](last-look-2-second-restore-forgets-a-tag.md)
 - [last-look-3, last-look-4: `import` misjudges two looks of an ods price](last-look-3-two-looks-of-an-ods-price.md)
 - [last-look-5: an upgraded device hides a lost till of the same second](last-look-5-upgraded-device-hides-a-till.md)
+- [latch-1: a sale waited for queries, by way of other requests](latch-1-sale-behind-a-query.md)
+- [latch-2: an importer that had never enrolled stopped every import](latch-2-importer-that-never-enrolled.md)
 - [late-1: a postponed sale that could never be booked froze its seat, and nothing showed why](late-1-postponed-sale-freezes-a-seat.md)
 - [late-2: each small made-up sale could have 64 MB of postponed ones read again](late-2-large-sales-read-again.md)
 - [late-3: just after an election, a seat whose sale is postponed can be put on sale](late-3-postponed-sale-after-an-election.md)
@@ -412,6 +465,14 @@
 - [lostcut-5: after a lost cut, a removal that came before its version was ignored](lostcut-5-removal-before-its-version.md)
 - [lostcut-6: a stolen till could put frozen units on sale](lostcut-6-frozen-units-freed.md)
 - [lostcut-7: a refund that came before its sale on a lost grant was dropped](lostcut-7-early-refund-on-a-lost-grant.md)
+- [mesa-1: the `shut-out` that a give-up advised showed a refund without its sale](mesa-1-shut-out-in-a-roll-call.md)
+- [mesa-2: a sale that was accepted in a region's last moments left its refund alone](mesa-2-lost-acceptance.md)
+- [mesa-3: a device that enrolled in a region's last moments was on no roll](mesa-3-strangers-on-no-roll.md)
+- [mesa-4: 1,331 caps of 1,000 were sold after a give-up, with no flag](mesa-4-late-notice-of-a-surviving-seam.md)
+- [mesa-5: a parked refund was merged before its parked sale](mesa-5-courier-skipped-a-gap.md)
+- [mesa-7: a device that was named `importer` was left out of a roll call](mesa-7-a-commands-name.md)
+- [mesa-8: an outage of ten minutes took a site off the roll call](mesa-8-host-replaced-in-the-outage.md)
+- [mesa-9: a give-up after a `replace` in its region stopped every site](mesa-9-removed-server-of-a-lost-region.md)
 - [minutes-1: a doubt ended without a till that enrolled in the lost history](minutes-1-till-of-the-lost-history.md)
 - [minutes-2: a till refused an unlimited item for good after a doubt](minutes-2-doubt-passes-for-stock.md)
 - [minutes-3: a change to stock from a full disk was lost unnamed](minutes-3-change-from-a-full-disk.md)
@@ -420,12 +481,38 @@
 - [minutes-6: a new device hid a till that enrolled in the lost history](minutes-6-newcomer-hides-a-lost-till.md)
 - [model-1: a restored till declined a sale that was confirmed and archived](model-1-archived-sale-declined.md)
 - [model-2: other users could read a server's small files](model-2-small-files-of-a-server.md)
+- [money-1: a revoked gateway paid a refund again, with a 200](money-1-revoked-gateway-pays-again.md)
+- [money-2: a gateway and a copy of its folder both owned every key](money-2-copy-of-a-gateway.md)
+- [money-4, field-21: `import` read a price before it knew its currency](money-4-decimals-of-another-currency.md)
+- [money-5: the warehouse missed a followed day's refunds](money-5-refund-of-an-unfollowed-day.md)
+- [money-7, N3, W13 and W26: apps of format 35 added up money that they could not read](money-7-apps-of-format-35.md)
+- [money-8: a gateway denied a sale that another had confirmed](money-8-short-name-at-another-gateway.md)
+- [money-9: the warehouse sent every customer and note to PostgreSQL](money-9-customers-in-postgresqls-log.md)
+- [money-11: an answered key got a 422 after a restart without `--write`](money-11-answered-key-rejected.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
 - [The festival app kept names where no erasure reached](names-in-the-festival-apps-storage.md)
+- [native-1: a restore that tracks renames sold a seat twice](native-1-restore-that-tracks-renames.md)
+- [native-2: a restore that left folders alone sold a seat twice](native-2-restore-that-leaves-folders.md)
+- [native-3: a till dropped received sales and kept its SQL tables](native-3-kept-sales-dropped-for-tables.md)
+- [native-4: a flipped bit in the tables' log was a wrong answer for good](native-4-flipped-bit-in-the-tables-log.md)
+- [native-5: tables from a backup of a working device gave wrong answers](native-5-tables-from-a-live-backup.md)
+- [native-6: one SELECT aborted the till](native-6-select-overflows-the-stack.md)
+- [native-7: an erased buyer stayed in the tables after the disk had been short of room](native-7-erased-buyer-after-a-full-disk.md)
+- [native-8: ending a watch dropped the declared books](native-8-unwatch-drops-declared-books.md)
+- [native-9: `orders` did not find a seat whose label is decomposed](native-9-decomposed-seat-label.md)
+- [native-10: the limits on a query's time and memory did not hold](native-10-query-outlives-its-limits.md)
+- [native-11: a query was refused for other queries' memory](native-11-refused-for-others-memory.md)
+- [native-12: `sql`, `orders` and `status` did not keep their places](native-12-queries-lose-their-place.md)
 - [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
 - [numbers-1: a lost seat stayed on sale if the seat in its old place had been withdrawn](numbers-1-withdrawn-place.md)
 - [numbers-2: one sale on a lost grant froze a whole item, if that was newer than a restore](numbers-2-whole-item-frozen.md)
+- [oncall-1: a revoked certificate still imported](oncall-1-kept-importer.md)
+- [oncall-2 and oncall-6: a new root key undid erasures and revocations, and widened roles](oncall-2-new-root-dropped-the-records.md)
+- [oncall-4: a certificate could not finish replacing a running server](oncall-4-removed-server-and-a-certificate.md)
+- [oncall-5: `seamline up` founded a real cluster a second time](oncall-5-up-founded-again.md)
+- [oncall-7: an erased buyer stayed in restored servers that do not host the site](oncall-7-rewrite-before-the-drop.md)
+- [oncall-8: one server's wrong clock stopped a timer's backups](oncall-8-one-wrong-clock-stopped-backups.md)
 - [opened-1: a cut that was shown while the witness failed could be taken back](opened-1-cut-shown-while-the-witness-fails.md)
 - [opened-2: an open on a full disk called a sale saved before it was witnessed](opened-2-noted-before-witnessed.md)
 - [operator-1: a server claimed batches that it had given up](operator-1-given-up-batches.md)
@@ -475,11 +562,23 @@
 - [outside-16: `backup` replaced a named pipe](outside-16-backup-replaces-a-pipe.md)
 - [outside-17: the package made no user where its group existed](outside-17-no-user.md)
 - [outside-18: gates did not meet on a network with only IPv6](outside-18-gates-on-ipv6.md)
+- [pager-1: a reinstated till sold a released seat, if its host was behind](pager-1-reinstated-at-a-lagging-host.md)
+- [pager-2: a recovery ended by itself, and `release-frozen` resold a revoked till's sale](pager-2-revoked-holder-excused.md)
+- [pager-3: a force by a server that was behind gave an item two keepers](pager-3-force-ignores-batches-in-reach.md)
+- [pager-7: a command beside `erase` dropped its erasure from the directory](pager-7-lists-read-before-their-lock.md)
+- [pager-8: `archive` took tickets for days to come, if the operator's clock was ahead](pager-8-archive-by-one-clock.md)
+- [pager-10: a restore dropped the erasures of a site that its file left out](pager-10-erasures-of-an-unlisted-site.md)
 - [pages-1: a stock report sends all its keys again with every page](pages-1-keys-sent-with-every-page.md)
+- [parked-sale-unlisted: a sale that was parked during a roll call's pause was lost with its till](parked-sale-unlisted.md)
 - [party-1: every party's claim named all that its till held](party-1-claims-too-large.md)
 - [party-2: one claim for parties could hold up a server for a third of a second](party-2-claim-holds-up-a-server.md)
 - [patient-1: a move that could not end waited for ever while others traded](patient-1-move-amid-news.md)
+- [pgsslmode: the warehouse ignored `PGSSLMODE`](pgsslmode-warehouse-in-the-clear.md)
 - [phone-1: four things went wrong only on a phone](phone-1-what-differs-on-a-phone.md)
+- [platter-1: one replacement and one disk lose a site whose region comes back whole](platter-1-replacement-and-one-disk.md)
+- [platter-2: `release` freed a seat whose parked sale had a receipt](platter-2-emptied-far-host-closed-its-notice.md)
+- [platter-3: replacing a host during an outage ends the site's far receipts](platter-3-replacement-ends-far-receipts.md)
+- [platter-4: an emptied server took batches from servers that were shut out](platter-4-emptied-server-hears-a-lost-region.md)
 - [pocket-1: `confirm` gave a reserved ticket the days that were listed since](pocket-1-confirm-changes-the-days.md)
 - [pocket-2: a repeated `confirm` denied a sale that the first had said stands](pocket-2-repeated-confirm-of-a-retry.md)
 - [pocket-3: a gateway's erasure destroyed a slow desk's later note](pocket-3-gateway-leaves-no-date.md)
@@ -620,6 +719,17 @@
 - [sales-9: a replacement till said `ended` of an archived sale](sales-9-bare-id-denies-an-archived-sale.md)
 - [sales-10: a once-restored till could not void offline after its upgrade](sales-10-upgraded-till-cannot-void.md)
 - [Sales and put-backs that the books missed](sales-that-the-books-missed.md)
+- [screen-1: a refund voided the pass that the customer kept](screen-1-which-pass.md)
+- [screen-2: a till booked another sum than it showed](screen-2-price-changed-while-paying.md)
+- [screen-3: after a declined card, a split payment was charged in full](screen-3-declined-split.md)
+- [screen-4: a till asked for a charge although its reservation was over](screen-4-set-aside-after-reload.md)
+- [screen-5: a wrong tender could only be voided](screen-5-wrong-tender.md)
+- [screen-6 to 9, 14 and 16: what the screens did not tell their users](screen-6-what-staff-were-not-told.md)
+- [screen-10: a till asked to refund £90.00, and paid £45.00](screen-10-refunding-blind.md)
+- [screen-11: the console counted a corrected sale under its old tender](screen-11-sales-by-tender.md)
+- [screen-12: a quarantine counted a correction as taken and paid out, and showed no tip](screen-12-quarantined-corrections.md)
+- [screen-13: commands printed 45.00 as "4500 GBP"](screen-13-amounts-in-pence.md)
+- [screen-15: the count of sales fell with no note](screen-15-archived-in-another-currency.md)
 - [screens-1: the example till lost track of its sale](screens-1-the-example-till-lost-track.md)
 - [screens-2: a hung console looked healthy](screens-2-a-hung-console-looked-healthy.md)
 - [screens-2-elsewhere: two neighbours both refunded a ticket for another site](screens-2-elsewhere-a-refund-of-another-sites-ticket.md)
@@ -627,6 +737,17 @@
 - [F2, F3, F5 and F7 to F9: the example app misled its cashier](screens-F2-F9-example-dead-ends.md)
 - [S3 and S6 to S12: the console's pages misled an operator](screens-S3-S12-console-pages.md)
 - [Screens that outlived what they showed](screens-that-outlive-their-step.md)
+- [sdk-1: in Kotlin, a cancelled call overwrote a later one](sdk-1-cancelled-call-overwrites.md)
+- [sdk-2: in Python, a collected `Till` hung the device](sdk-2-collected-till-hangs.md)
+- [sdk-3: in Kotlin, a cancelled sale sold the next basket](sdk-3-cancelled-sale-next-basket.md)
+- [sdk-4: in Python, `sys.exit` in a settlement hung the process](sdk-4-exit-in-a-settlement.md)
+- [sdk-5: in TypeScript, `reserve` dropped `also`](sdk-5-dropped-also.md)
+- [sdk-6: in TypeScript, `also` could call the device](sdk-6-also-calls-the-device.md)
+- [sdk-7: in Kotlin, an `also` that had yet to edit sold without its rows](sdk-7-lazy-also.md)
+- [sdk-8: in Python, an interrupted call could hang every later one](sdk-8-interrupted-call-hangs.md)
+- [sdk-9: a decimal or a date matched nothing in SQL](sdk-9-parameters-as-text.md)
+- [sdk-10: in Python, `seats="12"` sold the seats 1 and 2](sdk-10-string-of-seats.md)
+- [sdks-agree: the SDKs disagreed on three slips](sdks-agree-leads.md)
 - [seals-1: a claim that had just been granted was refused when its till sent it again](seals-1-granted-claim-is-refused.md)
 - [seals-2: after a restore, a true right could be spent on any seat](seals-2-late-sale-names-any-seat.md)
 - [seals-3: after a server was replaced, restoring an earlier backup quarantined honest tills](seals-3-restore-after-a-shut-out.md)
@@ -711,6 +832,9 @@
 - [shift-5: a restore undid `replace-after`](shift-5-restore-forgets-replace-after.md)
 - [shift-6 and shift-8: an erased buyer was stored again](shift-6-erased-buyer-logged-again.md)
 - [shift-7: after a restore, a booked late sale passed for made up](shift-7-late-sale-passes-for-made-up.md)
+- [shop-1: "sold out" although a silent host and one other server had the refund](shop-1-sold-out-beside-a-silent-pair.md)
+- [shop-2: a "whole" backup had a parked refund without its sale](shop-2-copies-during-a-roll-call.md)
+- [shop-3: a site's takings left out received payments, and said nothing](shop-3-takings-left-payments-out.md)
 - [shown-1: with its note damaged too, a device dropped its last saved edit in silence](shown-1-lost-note.md)
 - [shown-2: a salvage stored a stand-in for every group that the run had ever made](shown-2-stand-ins-unbounded.md)
 - [shown-3: the scrub passed over rot under a cached block](shown-3-scrub-and-cache.md)
@@ -832,6 +956,11 @@
 - [trade-2: a till would not sell together the neighbours that it held](trade-2-held-neighbours.md)
 - [trade-3: a new item was "unavailable" at once, to a customer with time to spare (partly fixed)](trade-3-new-item-unavailable.md)
 - [trade-4: the prompt showed a refunded ticket as valid](trade-4-prompt-hides-refunds.md)
+- [trial-1: after a day with no uplink, a refunded pass admitted and was refunded again](trial-1-hints-expired-in-an-outage.md)
+- [trial-2: tickets of a large order got in at two gates](trial-2-large-orders-hints.md)
+- [trial-3: a revocation made a lagging gate forget entries](trial-3-revocation-came-before-the-list.md)
+- [trial-4: a desk refunded a transferred ticket with its buyer's line](trial-4-hinted-transfer-refunded.md)
+- [trial-5: a spare gate ignored neighbours whose role was new to it](trial-5-role-newer-than-a-gate.md)
 - [true-1: `release-frozen` said that it had released units which stayed frozen](true-1-release-that-left-units-frozen.md)
 - [true-2: the prompt showed a sale with `\n` in place of a new line](true-2-prompt-escapes-its-own-line.md)
 - [trust-1: two devices could share the prefix of their rights](trust-1-short-prefix.md)
@@ -874,6 +1003,11 @@
 - [uncovered-8: an expired or revoked device delivered only 1,024 runs](uncovered-8-barred-many-runs.md)
 - [uncovered-9: a host whose clock was behind expired the devices that it served](uncovered-9-slow-clock.md)
 - [unfounded-1: two garbled tails in one seam log counted as a lost disk](unfounded-1-garbled-tails-add-up.md)
+- [units-1: a gateway's stock reports failed once another site held a unit](units-1-stock-reports-forbidden.md)
+- [units-2: "seat taken" while a refund had its receipt behind a cut](units-2-seat-taken-behind-a-cut.md)
+- [units-3: "seat taken" for as long as a site's uplink was behind](units-3-seat-taken-behind-a-backlog.md)
+- [units-4: a gateway never offered some refused seats again](units-4-seats-never-offered-again.md)
+- [units-5: a restore froze units that it had just withdrawn](units-5-frozen-and-withdrawn.md)
 - [unread-1: a seam log grew without bound while some of its batches waited for an absent member](unread-1-seam-log-pinned.md)
 - [unread-2: a lost pull was not repeated until a scope's copy had ended (partly fixed)](unread-2-lost-pull-amid-a-copy.md)
 - [unread-3: a garbled tail made a latecomer count as a lost disk](unread-3-garbled-tail-erases-the-starts.md)

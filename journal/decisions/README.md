@@ -5,6 +5,7 @@
 - [A birthmark where files have no creation times](a-birthmark.md)
 - [A busy server, and how it stayed busy](a-busy-server.md)
 - [A busy till](a-busy-till.md)
+- [A copy of a gateway does not start unasked](a-copy-of-a-gateway.md)
 - [A device in a browser](a-device-in-a-browser.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A full server, and why it stayed full](a-full-server.md)
@@ -58,6 +59,7 @@
 - [Telling a restart from a restore](device-witness.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
+- [After a region's loss, whatever is in doubt is on the roll](doubt-is-on-the-roll.md)
 - [Lost history ends only by an operator's step](ending-lost-history.md)
 - [Every pending sale must be able to end](ending-pending-sales.md)
 - [Erasures that bind later rows](erasures-that-bind.md)
@@ -85,7 +87,9 @@
 - [Identity: who may connect, and as whom](identity.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)
 - [Judging a record](judging-a-record.md)
+- [Who keeps a scope](keepers.md)
 - [Keeping edits by room](keeping-edits-by-room.md)
+- [Keeping out apps of format 35](keeping-out-apps-of-format-35.md)
 - [The lab's network, and many hosts](lab-network.md)
 - [Rows that devices make large](large-rows.md)
 - [The last units, traced one by one](last-units.md)
@@ -109,6 +113,7 @@
 - [One beat, and no waiting for far batches](one-beat.md)
 - [One floor, by a majority of all members](one-floor.md)
 - [One gateway for each key](one-gateway-for-each-key.md)
+- [One rule says "all"](one-rule-says-all.md)
 - [What a silent region may hold up](one-silent-region.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [One way to start over](one-way-to-start-over.md)
@@ -167,6 +172,7 @@
 - [A device syncs only for a reason](syncing-for-a-reason.md)
 - [The path of a claim](the-path-of-a-claim.md)
 - [The stream in pages, and a follower for PostgreSQL](the-stream-in-pages.md)
+- [The warehouse keeps nothing in a session](the-warehouse-keeps-no-session.md)
 - [Three answers, given at once](three-answers.md)
 - [An audit of the tickets against the rights](ticket-audit.md)
 - [Races between refunds, upgrades and scans](ticket-races.md)

@@ -24,6 +24,8 @@
 - [The baseline: 0.1.0 on own disks](baseline-on-own-disks.md)
 - [Benchmarks up to 0.1.0](benchmarks-before-0.1.0.md)
 - [Benchmarks before the final build](benchmarks-before-the-final-build.md)
+- [Trying to break the fixes to devices, gates, gateways and the operator's tools](breaking-the-clients-fixes.md)
+- [A test of the fixes to give-ups, prices, gateways and the warehouse](breaking-the-give-up.md)
 - [The check of the first fixes](check-of-the-first-fixes.md)
 - [The check of the last fixes](check-of-the-last-fixes.md)
 - [The check after five mechanisms were taken away](check-of-the-removals.md)

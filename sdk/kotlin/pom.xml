@@ -4,7 +4,7 @@
 
   <groupId>seamline</groupId>
   <artifactId>seamline</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>An offline-first replicated store that never oversells</description>
 
   <properties>

@@ -6,7 +6,7 @@ from pytest import mark
 SECTIONS, SEATS = 3, 6000
 
 
-@mark.bug("strain-7")
+@mark.bug("strain-7", race=True)
 def test_a_recovery_takes_back_named_seats_about_as_fast_as_they_were_sold() -> None:
     """Each named seat has a right of its own. In the control, as many sales share a few rights."""
     cluster = Cluster()

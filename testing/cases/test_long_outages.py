@@ -49,7 +49,7 @@ def longest_pause_of(device: Device, cluster: Cluster) -> float:
     return max(pauses)
 
 
-@mark.bug("strain-1")
+@mark.bug("strain-1", race=True)
 def test_other_sites_pause_only_for_a_lost_regions_last_moments_although_its_till_has_restarted() -> None:
     cluster, till = three_regions()
     south = cluster.device("till", "south", "south")
@@ -64,7 +64,7 @@ def test_other_sites_pause_only_for_a_lost_regions_last_moments_although_its_til
     expect(pause_s < 15, f"the last moments had one sale, and another site was shown nothing for {pause_s:.0f} s")
 
 
-@mark.bug("strain-5")
+@mark.bug("strain-5", race=True)
 def test_a_few_hundred_parked_sales_are_soon_merged_however_many_runs_made_them() -> None:
     cluster, till = three_regions()
     office, south = cluster.device("operator", "office", "south"), cluster.device("till", "south", "south")
@@ -80,7 +80,7 @@ def test_a_few_hundred_parked_sales_are_soon_merged_however_many_runs_made_them(
     expect(cluster.command("export", "north", "--orders", "orders.jsonl").worked, "exports still fail")
 
 
-@mark.bug("strain-4")
+@mark.bug("strain-4", race=True)
 def test_a_restarted_till_gets_a_far_receipt_without_sending_all_its_parked_sales_again() -> None:
     cluster, till = three_regions()
     cluster.kill(1, 2, 3)

@@ -34,7 +34,7 @@ def write_jobs(device: Device, numbers: range, rows: int) -> None:
     device.ask("commit", edits=[{"set": f"job/{number % rows:07}", "json": {"c0": number}} for number in numbers])
 
 
-@mark.bug("strain-3")
+@mark.bug("strain-3", race=True)
 def test_a_table_is_built_while_its_rows_change_at_a_rate_that_it_can_follow() -> None:
     """The rate is 100,000 changes in the time of one build. In the control the table is built first, and follows that rate."""
     cluster, rows = Cluster(), 600_000
@@ -70,7 +70,7 @@ def streams_at_once(gateway: Gateway) -> bool:
     return bool(gateway.changes("of=rows&pages=true", limit_s=3))
 
 
-@mark.bug("strain-2")
+@mark.bug("strain-2", race=True)
 def test_the_stream_of_a_gateway_that_restarts_during_trade_catches_up() -> None:
     cluster, rows = Cluster(), 1_000_000
     writer, gateway = cluster.device("member", "writer"), cluster.gateway("member")

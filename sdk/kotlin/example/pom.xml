@@ -16,7 +16,7 @@
     <dependency>
       <groupId>seamline</groupId>
       <artifactId>seamline</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 

@@ -14,8 +14,8 @@
   <dependencies>
     <!-- This clone's jar, not whichever was last installed. -->
     <dependency>
-      <groupId>seamline</groupId><artifactId>seamline</artifactId><version>0.4.0</version>
-      <scope>system</scope><systemPath>${clone}/sdk/kotlin/target/seamline-0.4.0.jar</systemPath>
+      <groupId>seamline</groupId><artifactId>seamline</artifactId><version>0.5.0</version>
+      <scope>system</scope><systemPath>${clone}/sdk/kotlin/target/seamline-0.5.0.jar</systemPath>
     </dependency>
     <dependency><groupId>org.jetbrains.kotlin</groupId><artifactId>kotlin-stdlib</artifactId><version>2.2.21</version></dependency>
     <dependency><groupId>org.jetbrains.kotlinx</groupId><artifactId>kotlinx-coroutines-core-jvm</artifactId><version>1.10.2</version></dependency>
