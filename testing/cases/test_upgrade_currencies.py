@@ -9,7 +9,7 @@ south,terrace,unlimited,60.00,EUR,yes
 """
 
 
-@mark.bug("money-3")
+@mark.fixed("money-3")
 def test_upgrades_add_no_pounds_to_euros_in_an_order_from_before_the_currencies() -> None:
     cluster = Cluster(south=[1, 2, 3])
     north, south = (cluster.device("supervisor", f"{site}-desk", site) for site in ("north", "south"))

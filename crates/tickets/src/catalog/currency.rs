@@ -8,12 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::Scope;
-use seamline_core::rights::CURRENCIES_PREFIX;
+use seamline_core::rights::{CURRENCIES_PREFIX, is_currency_key};
 use seamline_device::{Commit, Error as DeviceError, Transaction, View};
 
 use super::{Catalog, Listing, Quote};
 use crate::payments::check_format;
-use crate::{Currency, Error, Money, PaymentError};
+use crate::{Currency, Error, Money, PaymentError, SaleName};
 
 /// Tills watch it with the listings. It has no space, so it is no field of any item.
 const CURRENCY_KEY: &str = "catalog/$currency";
@@ -74,6 +74,31 @@ impl Catalog {
             Ok::<_, DeviceError>(is_listed || held_currency(view, self.device.home())? == Some(currency))
         })?;
         if is_known { Ok(()) } else { Err(PaymentError::UnknownCurrency(currency).into()) }
+    }
+
+    /// Fails if an order has no currency, and its upgrade may be in other money than it. The payment would name none either.
+    pub(crate) fn check_upgrade(
+        &self,
+        sale: &SaleName,
+        of_order: Option<Currency>,
+        quote: &Quote,
+    ) -> Result<(), Error> {
+        let is_own_money = quote.currency.is_none() && sale.site == self.device.home();
+        if of_order.is_some() || is_own_money || self.has_no_currency_but(quote.currency)? {
+            return Ok(());
+        }
+        Err(PaymentError::OrderHasNoCurrency(sale.clone()).into())
+    }
+
+    /// Whether the device knows that the cluster has no currency but one that it has met.
+    fn has_no_currency_but(&self, currency: Option<Currency>) -> Result<bool, Error> {
+        let root = self.device.root();
+        let listed = self.device.peek(|view| {
+            view.holds(root, CURRENCIES_PREFIX).then(|| view.scan(root, CURRENCIES_PREFIX)).transpose()
+        })?;
+        let Some(listed) = listed else { return Ok(currency.is_none()) };
+        let listed = listed.into_iter().filter(|it| is_currency_key(&it.key) && !it.row.versions.is_empty());
+        Ok(BTreeSet::from_iter(listed.map(|it| it.key).chain(currency.map(key_of))).len() < 2)
     }
 
     /// The edits that list those of some currencies which the root lacks. They belong in each group that may be the first to name one.

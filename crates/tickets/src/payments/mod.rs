@@ -89,6 +89,8 @@ pub enum PaymentError {
         "this till has no record of the payment for {0}. Only the till that took it can correct it or pay back its tip, until it is restored or forgets that day"
     )]
     NotOwnPayment(SaleName),
+    #[error("order {0} names no currency, and the cluster may have several: refund it, and make a new sale")]
+    OrderHasNoCurrency(SaleName),
     #[error("sale {0} has been voided, so it has no payment to correct")]
     Voided(SaleName),
     #[error("this device's role may not correct a payment, as the shipped role `cashier` may ({0})")]
