@@ -197,7 +197,8 @@ impl Payment {
         };
         let sale =
             row::decode::<(PaymentRow, Option<SaleName>)>(&version.value).ok().and_then(|(_, sale)| sale);
-        let PaymentRow { amount, breakdown, drawer, clock_ms, added, ended, .. } = row;
+        let PaymentRow { amount, breakdown, drawer, clock_ms, .. } = row;
+        let (added, ended) = Default::default();
         let (group, tag, site) = (version.dot.unsalted(), tag.to_owned(), entry.scope);
         Some(Ok((
             sale,

@@ -183,8 +183,10 @@ impl Writer<'_, '_> {
 
         let (home, day) = (self.author.home, day.unwrap_or(&self.sale.day));
         if payment.is_outside() {
-            let copy =
-                PaymentRow { site: None, ..self.payment(told) }.encode(Some(self.sale), Count::default());
+            // One ended line tells a refund from a copy of an earlier release, which has no lines. All might not fit.
+            let (added, ended) = (payment.added, payment.ended.into_iter().take(1).collect());
+            let copy = PaymentRow { site: None, added, ended, ..self.payment(told) };
+            let copy = copy.encode(Some(self.sale), Count::default());
             self.transaction.put_unrecorded(home, &outside_payment("ledger", day, stamp), copy)?;
         }
         told.remember(self.transaction, &outside_payment("order", day, stamp));

@@ -225,15 +225,16 @@ fn payments(entries: &[Entry]) -> Rows {
     let (sale, slot) = parse(entry.scope, &entry.key).unzip();
     let sale = sale.or_else(|| crate::Payment::of_copy(entry)?.ok()?.0).map(|sale| sale.to_string());
     let day = entry.key.split('/').nth(1);
-    let Ok((PaymentRow { breakdown, clock_ms, drawer, added, .. }, till)) = payment else {
+    let Ok((PaymentRow { breakdown, clock_ms, drawer, added, ended, .. }, till)) = payment else {
         return vec![(0, padded(vec!["unreadable".into(), sale.into(), day.into()], &PAYMENTS))];
     };
     let kind = match slot {
         _ if archived_payments(entry).is_some() => "archived",
         Some(Slot::Sale) => "sale",
         _ if breakdown.correction.is_some() => "correction",
-        _ if added.is_empty() => "refund",
-        _ => "upgrade",
+        _ if !added.is_empty() => "upgrade",
+        _ if !ended.is_empty() => "refund",
+        _ => "refund_or_upgrade",
     };
     let row = |tendered: &crate::Tendered| {
         vec![
