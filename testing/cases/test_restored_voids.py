@@ -6,10 +6,11 @@ from cases.rig import BEER, CONTROL, Cluster, expect
 from pytest import mark
 
 
-@mark.bug("money-10")
-def test_a_restored_tills_void_pays_back_a_tip_that_a_correction_added_or_is_refused() -> None:
+@mark.fixed("money-10")
+@mark.parametrize("role", ["cashier", "supervisor"])
+def test_a_restored_tills_void_pays_back_a_tip_that_a_correction_added_or_is_refused(role: str) -> None:
     cluster = Cluster()
-    till, inspector = cluster.device("cashier"), cluster.device("inspector")
+    till, inspector = cluster.device(role), cluster.device("inspector")
     sale = till.sell(1, BEER, tender="card")["sale"]
     shutil.copytree(till.sync().close().folder, "copy")
     assert till.open().ask("correct", sale=sale, tip=200)["tenders"] == [{"tender": "card", "amount": 700, "tip": 200}]

@@ -17,7 +17,7 @@ use crate::books::{Book, Intent};
 use crate::later_rows::LaterRows;
 use crate::open::{held_rows, hinted_endings, once_saved};
 use crate::order_of_calls::{asking, note_sale};
-use crate::payments::{Bill, Paying, PaymentError, Told};
+use crate::payments::{Bill, Paying, PaymentError, Told, check_format};
 use crate::till::memo_name;
 use crate::turns::Turn;
 use crate::{
@@ -115,8 +115,8 @@ impl Counterfoil {
 }
 
 impl Till {
-    /// Refunds the whole of this till's last sale, and its tip, to the cashier and tenders that took it. It needs no network,
-    /// unless the till was restored or salvaged after that sale. Such a till voids none with a tip, which it may have corrected.
+    /// Refunds the whole of this till's last sale, and its tip, to the cashier and tenders that took it. It needs no network.
+    /// A till that was restored or salvaged after that sale may have corrected it, and so must read its ledger first.
     ///
     /// The sale must be named, so that a second tap voids no other. The role needs `refund`, or `$void/` under `sell`.
     pub async fn void(&self, sale: &SaleName) -> Result<Receipt, Error> {
@@ -132,8 +132,8 @@ impl Till {
         Turn::follow(&self.device, sale).await;
         let last = once_saved(&self.device, self.device.peek(|view| voidable(view, sale))).await?;
         let open = self.open_to_void(&last).await?;
-        let (author, has_every_correction) =
-            (self.device.identity(), self.has_sold_since_restore(&last.sale)?);
+        let author = self.device.identity();
+        let may_lack_correction = self.may_lack_correction(&last).await?;
         let commit = self.amend(|transaction| {
             // It was the last sale when the void was asked for, whatever has been sold since.
             let last = unchanged(transaction, last, sale)?;
@@ -146,8 +146,7 @@ impl Till {
                 return Err(Error::ChangedSinceSale(order.sale));
             }
             let (_, Told { drawer, breakdown, .. }) = Told::of_sale(transaction, &order.sale)?;
-            // Only the ledger, which a cashier may not read, shows a correction that has lowered the tip.
-            if !has_every_correction && breakdown.tip().0 != 0 {
+            if may_lack_correction {
                 return Err(PaymentError::NotOwnPayment(order.sale).into());
             }
             let tenders = Vec::from_iter(breakdown.tenders.iter().map(Tendered::again));
@@ -182,11 +181,28 @@ impl Till {
         Ok(())
     }
 
+    /// Only the ledger, which a cashier may not read, shows a correction that the till has forgotten.
+    async fn may_lack_correction(&self, last: &Counterfoil) -> Result<bool, Error> {
+        if self.remembers_all_of(last)? || check_format(&self.device).is_err() {
+            return Ok(false);
+        }
+        let Shape { scope, prefix } = Book::Ledger.shape(&last.sale);
+        match asking(TURN_TIME, self.device.fetch(scope, &[], &[&prefix])).await {
+            Ok(ledger) => Ok(!matches!(&ledger.entries[..], [sale] if sale.key == prefix)),
+            Err(DeviceError::Forbidden(_)) => Ok(true),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn remembers_all_of(&self, last: &Counterfoil) -> Result<bool, Error> {
+        // Format 34 did not note which sales came after a restore. But each restore gives the till a new holder id.
+        Ok(self.has_sold_since_restore(&last.sale)? || last.has_spent_rights_of(self.device.holder()))
+    }
+
     /// None if the till must go by its memo. Another till may then have changed the sale unseen, just as with any refund.
     async fn open_to_void(&self, last: &Counterfoil) -> Result<Option<OpenOrder>, Error> {
         let (device, sale) = (&self.device, &last.sale);
-        // Format 34 did not note which sales came after a restore. But each restore gives the till a new holder id.
-        let is_memo_true = self.has_sold_since_restore(sale)? || last.has_spent_rights_of(device.holder());
+        let is_memo_true = self.remembers_all_of(last)?;
         if !is_memo_true && !self.recover_past().await? {
             return Err(DeviceError::Offline.into());
         }

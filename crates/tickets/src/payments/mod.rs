@@ -86,7 +86,7 @@ pub enum PaymentError {
     )]
     SeveralCurrencies(String),
     #[error(
-        "this till has no record of the payment for {0}. Only the till that took it can correct it or pay back its tip, until it is restored or forgets that day"
+        "this till has no record of the payment for {0}. Only the till that took it can correct or void it, until it is restored or forgets that day. A refund still pays it back"
     )]
     NotOwnPayment(SaleName),
     #[error("order {0} names no currency, and the cluster may have several: refund it, and make a new sale")]
