@@ -8,7 +8,7 @@
 //! the decision that creates the item, and to the root's later decisions the item [does not exist](Draft::item).
 
 use seamline_core::rights::{
-    Grant, Head, Item, Refusal, SeatMap, Slice, StockChange, StockError, StockRequest,
+    Grant, Head, Item, Refusal, SeatMap, Slice, StockChange, StockError, StockRequest, Supply,
 };
 use seamline_core::{Scope, fail_point, spelling};
 
@@ -108,11 +108,21 @@ impl Draft<'_> {
         let here = self.scope();
         let mut keeper = |(name, change): &(String, StockChange)| {
             let name = self.name_requested(name);
-            let Some(keeper) = self.item_or_listing(&name).and_then(|item| item.keeper) else { return here };
-            // The root never hears whether a deletion was made, so its listing can no longer judge a creation.
+            let Some(&Item { keeper: Some(keeper), created, seated, .. }) = self.item_or_listing(&name)
+            else {
+                return here;
+            };
+            // The root never hears whether a deletion or an addition was made. So its listing cannot judge a creation after the
+            // one, nor a creation that may have kept up with the other.
+            let may_be_grown = |supply: &Supply| match supply {
+                Supply::Count(count) => !seated && *count > created,
+                Supply::Seats(SeatMap(rows)) => seated && rows.iter().flatten().count() as u64 > created,
+            };
             let relisted = format!("$relisted/{name}");
             match change {
-                StockChange::Create(_) if self.value(&relisted).is_none() => return here,
+                StockChange::Create(supply) if !may_be_grown(supply) && self.value(&relisted).is_none() => {
+                    return here;
+                }
                 StockChange::Delete if !request.dry_run => self.write(relisted, &true),
                 _ => {}
             }
