@@ -23,7 +23,7 @@ pub(crate) use need::Unsearchable;
 pub use need::{Need, Refused, Spends};
 pub(crate) use shortages::Shortages;
 pub use till::BasketId;
-pub(crate) use till::{Purpose, Till};
+pub(crate) use till::{Purpose, Till, may_take_any};
 
 /// An item's scope and name.
 pub(crate) type ItemId = (seamline_core::Scope, String);

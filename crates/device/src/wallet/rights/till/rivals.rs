@@ -83,7 +83,7 @@ impl Till {
 }
 
 /// Whether a want has a use for any of some units, going by their labels.
-pub(super) fn may_take_any(want: &Want, seats: &[String]) -> bool {
+pub fn may_take_any(want: &Want, seats: &[String]) -> bool {
     let Want::Seats(labels) = want else { return true };
     labels.iter().any(|label| seats.iter().any(|seat| spelling::is_same(label, seat)))
 }
