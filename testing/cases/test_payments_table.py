@@ -1,9 +1,7 @@
 """The books' SQL tables."""
 
-import os
-from pathlib import Path
-
 from cases.rig import CONTROL, ENTRY, Cluster, expect
+from cases.rig.processes import V36
 from pytest import mark
 
 
@@ -22,7 +20,7 @@ def test_an_upgrade_that_is_paid_on_a_later_day_is_no_refund_in_the_table_of_pay
 
 @mark.fixed("money-6")
 def test_a_later_payment_of_the_last_release_has_a_kind_that_claims_nothing() -> None:
-    cluster = Cluster(binary=Path(os.environ["SEAMLINE_36"]))
+    cluster = Cluster(binary=V36)
     desk = cluster.device("supervisor")
     desk.ask("declare_books")
     sale = desk.sell(1, ENTRY)["sale"]

@@ -34,7 +34,7 @@ def test_an_on_demand_item_leaves_a_till_although_its_seam_had_no_leader_at_the_
     expect(eventually(lambda: not desk.held("vip"), 90 if CONTROL else 15), "a till that is online keeps its units")
 
 
-@mark.bug("overtaken-sale", race=True)
+@mark.fixed("overtaken-sale", race=True)
 def test_takings_count_an_earlier_sale_with_no_limit_while_every_server_is_silent() -> None:
     """It passes if the till has noticed the silence before the sale."""
     cluster = Cluster()

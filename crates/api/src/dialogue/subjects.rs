@@ -55,6 +55,7 @@ impl Dialogue {
                     None => Subject::APP_ROWS,
                 }
             }
+            Op::Takings { site: None, .. } => Subject::TAKINGS,
             Op::Takings { .. }
             | Op::FindOrders(_)
             | Op::Reservations {}

@@ -7,7 +7,8 @@
 //! So a call's turn ends at its first wait, unless the call marks that wait with [`before_acting`].
 //!
 //! Some calls need no network, and ask a server all the same if there is one. They keep their turns for that, but no call waits
-//! longer than [`ASKING_TIME`] for all the questions before it together.
+//! longer than [`ASKING_TIME`] for all the questions before it together. The exception is takings, which wait for
+//! a sale that is still asking, since they would lack it.
 
 mod queue;
 mod subject;
@@ -44,6 +45,8 @@ struct Polled {
     /// Whether it has stopped inside [`before_acting`], and whether for a question.
     has_yet_to_act: bool,
     is_asking: bool,
+    /// Whether it has stopped for a question that has outlasted its turn.
+    is_late: bool,
 }
 
 /// Starts each call once the earlier ones about the same things have taken effect.
@@ -82,10 +85,10 @@ impl CallOrder {
         let asked_before = self.queue.borrow().time_asked(Instant::now());
         let number = self.queue.borrow_mut().join(subject);
         let mut place = Some(Place { queue: &self.queue, number });
-        let mut call = pin!(call);
+        let (mut call, mut is_late) = (pin!(call), false);
         poll_fn(|context| {
             let mut polled = Polled::default();
-            if place.is_some() {
+            if place.is_some() && !is_late {
                 let mut queue = self.queue.borrow_mut();
                 if !queue.may_run(number, context.waker(), &self.unreserved_units) {
                     return Poll::Pending;
@@ -101,8 +104,11 @@ impl CallOrder {
             if polled.has_sold {
                 self.last_sale.set(self.last_sale.get().max(number));
             }
-            place.take_if(|_| !polled.has_yet_to_act);
-            if place.is_some() {
+            place.take_if(|_| !polled.has_yet_to_act && !polled.is_late);
+            is_late |= polled.is_late && !polled.has_yet_to_act;
+            if place.is_some() && is_late {
+                self.queue.borrow_mut().let_pass(number, Instant::now());
+            } else if place.is_some() {
                 // A question counts from before its timeout began, so one that runs out leaves no allowance.
                 let at = if polled.is_asking { polled_at } else { Instant::now() };
                 self.queue.borrow_mut().keep_turn(number, polled.is_asking, at);
@@ -129,7 +135,14 @@ pub(crate) async fn asking<T>(turn_time: Duration, question: impl Future<Output 
     let mut question = pin!(question);
     match asking_in_turn(turn_time, &mut question).await {
         Some(answer) => answer,
-        None => question.await,
+        None => {
+            poll_fn(|context| {
+                let poll = question.as_mut().poll(context);
+                POLLED.set(Polled { is_late: poll.is_pending(), ..POLLED.get() });
+                poll
+            })
+            .await
+        }
     }
 }
 

@@ -33,6 +33,8 @@ pub(super) struct Queue {
 struct Call {
     subject: Subject,
     has_started: bool,
+    /// Whether its turn is over, although it has yet to act.
+    is_late: bool,
     waker: Option<Waker>,
     /// The later calls that wait for this one.
     followers: Vec<CallNumber>,
@@ -50,8 +52,10 @@ impl Queue {
 
     pub fn join(&mut self, subject: Subject) -> CallNumber {
         self.last.0 += 1;
-        self.calls
-            .insert(self.last, Call { subject, has_started: false, waker: None, followers: Vec::new() });
+        self.calls.insert(
+            self.last,
+            Call { subject, has_started: false, is_late: false, waker: None, followers: Vec::new() },
+        );
         self.looking.insert(self.last);
         self.last
     }
@@ -88,6 +92,17 @@ impl Queue {
         }
     }
 
+    /// Ends the turn of a call that is still asking a server, for all but those that [wait for it](Subject::waits_for_late).
+    pub fn let_pass(&mut self, number: CallNumber, now: Instant) {
+        self.set_asking(number, false, now);
+        let call = self.call(number);
+        call.has_started = true;
+        if !mem::replace(&mut call.is_late, true) {
+            let followers = mem::take(&mut call.followers);
+            self.end_look(number, followers);
+        }
+    }
+
     pub fn leave(&mut self, number: CallNumber, now: Instant) {
         self.set_asking(number, false, now);
         let followers = self.calls.remove(&number).map(|call| call.followers);
@@ -105,6 +120,7 @@ impl Queue {
         unreserved_units: impl Fn(&Need) -> u64,
     ) -> Option<CallNumber> {
         let (subject, earlier) = (&self.calls[&number].subject, self.calls.range(..number).rev());
+        let earlier = earlier.filter(|(_, call)| !call.is_late || subject.waits_for_late(&call.subject));
         let followed = earlier.clone().find(|(_, call)| subject.follows(&call.subject, call.has_started));
         followed.map(|(number, _)| *number).or_else(|| {
             subject.rival_among(earlier.map(|(number, call)| (*number, &call.subject)), unreserved_units)

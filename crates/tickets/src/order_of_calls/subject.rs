@@ -33,6 +33,7 @@ enum Kind {
     AllBefore,
     Query,
     AllSales,
+    Takings,
     /// The name has no stamp, since a call may leave that out.
     Sale(SaleName, Act),
     AppRows,
@@ -55,8 +56,10 @@ impl Subject {
     pub const ALL_BEFORE: Self = Self::of(Kind::AllBefore);
     /// It asks SQL. That must find all earlier calls done, and none that [follows queries](Self::following_queries).
     pub const QUERY: Self = Self::of(Kind::Query);
-    /// It reads many sales, as takings or a search do.
+    /// It reads many sales, as a search does.
     pub const ALL_SALES: Self = Self::of(Kind::AllSales);
+    /// The same for the till's own takings, which must have every earlier sale that needs no seam.
+    pub const TAKINGS: Self = Self::of(Kind::Takings);
     /// It has to do only with the app's own rows. All such calls keep their order.
     pub const APP_ROWS: Self = Self::of(Kind::AppRows);
 
@@ -115,17 +118,22 @@ impl Subject {
 
     /// Whether it must follow an earlier call, whatever the device holds.
     pub(super) fn follows(&self, earlier: &Self, has_earlier_started: bool) -> bool {
-        use Kind::{AllBefore, AllSales, AppRows, Everything, Query, Sale};
+        use Kind::{AllBefore, AllSales, AppRows, Everything, Query, Sale, Takings};
         match (&self.kind, &earlier.kind) {
             (_, AllBefore) => false,
             (_, Query) => self.pace == Pace::FollowsQueries,
             (Everything | AllBefore | Query, _) | (_, Everything) | (AppRows, AppRows) => true,
             (AppRows, _) | (_, AppRows) => false,
-            (AllSales, _) | (_, AllSales) => true,
+            (AllSales | Takings, _) | (_, AllSales | Takings) => true,
             (Sale(_, Act::Void), Sale(_, Act::Sell)) => true,
             (Sale(_, Act::Sell), Sale(_, Act::Void)) if !has_earlier_started => true,
             (Sale(name, _), Sale(earlier, _)) => name.id == earlier.id && name == earlier,
         }
+    }
+
+    /// Whether it follows an earlier call even once that has asked a server for longer than its turn.
+    pub(super) fn waits_for_late(&self, earlier: &Self) -> bool {
+        matches!((&self.kind, &earlier.kind), (Kind::Takings, Kind::Sale(..)))
     }
 
     /// One of some earlier calls that might go without if this one took its units first. While the device has enough for

@@ -19,7 +19,7 @@ fn subject(words: &str) -> Subject {
         "sell" => Subject::selling(&name()).taking(needs).urgent(),
         "void" => Subject::voiding(&name()).following_queries(),
         "sql" => Subject::QUERY,
-        "takings" => Subject::ALL_SALES,
+        "takings" => Subject::TAKINGS,
         "sync" => Subject::ALL_BEFORE,
         "commit" => Subject::rows(&[words[1].to_owned()]).following_queries(),
         _ => Subject::sale(&name()).taking(needs),
