@@ -185,3 +185,15 @@ async fn an_import_works_after_the_importers_certificate_has_expired() {
     import(&cluster, "scope,item,stock\nnorth,cap,5\n").await;
     Staff::join(&cluster, "office", north()).await.until_stock("north", "cap", json!({ "stock": 5 })).await;
 }
+
+#[tokio::test]
+async fn an_offline_till_sells_no_item_of_create_item_as_unlimited() {
+    let (cluster, _office, mut till) = shop().await;
+    let operator = cluster.operator("rust", north()).await;
+    operator.create_item(north(), "scarf", seamline_device::Supply::Count(2)).await.unwrap();
+    till.ask(json!({ "op": "sync", "every_host": true })).await;
+    till.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let line = json!({ "item": "scarf", "count": 3, "price": 900, "unlimited": true });
+    let answer = till.error(sell("1", json!([line]))).await;
+    assert_eq!(answer, "bad_request");
+}

@@ -106,8 +106,7 @@ impl Checked<'_> {
         for (&scope, items) in &catalog.items {
             let stocked = items.iter().filter(|(_, it)| it.supply.is_some()).map(|(item, _)| item.clone());
             for part in Vec::from_iter(stocked).chunks(LISTED_AT_ONCE_MAX) {
-                let listings = seamline_tickets::Catalog::new(device.clone());
-                let listing = timeout(SILENCE_MAX, listings.list_as_limited(scope, part));
+                let listing = timeout(SILENCE_MAX, device.list_as_limited(scope, part));
                 listing.await.map_err(|_| DeviceError::TimedOut)??;
             }
         }

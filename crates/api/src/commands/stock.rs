@@ -25,7 +25,7 @@ impl Commands {
         let answer = self.change_stock(scope, key, changes, timeout).await?;
         if listed != Some(false) {
             let time_left = timeout.saturating_sub(began_at.elapsed());
-            within(time_left, self.till.catalog().list_as_limited(scope, &names)).await?;
+            within(time_left, self.device.list_as_limited(scope, &names)).await?;
         }
         Ok(answer)
     }

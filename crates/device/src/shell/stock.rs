@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
-use seamline_core::rights::{StockChange, StockError, Supply, Want};
+use seamline_core::rights::{StockChange, StockError, Supply, Switch, Want};
 use seamline_core::{Format, Scope, codec, spelling};
 use seamline_stock_report::{IfSilent, ItemReport, report_on_item, report_on_scope};
 
@@ -13,6 +13,7 @@ use crate::Error;
 
 /// Enough requests under way to keep a seam busy, and few enough that customers' claims get a turn.
 const PIPELINE_REQUESTS: usize = 4;
+const LISTED_PER_GROUP: usize = 128;
 
 /// Changes to the items of one scope, each with its item's name.
 pub type StockChanges = Vec<(String, StockChange)>;
@@ -59,10 +60,36 @@ impl Device {
         report_on_scope(self, scope, touched_only, if_silent).await
     }
 
-    /// Creates an item. Creating it again with the same supply does nothing. Operators only, like every
-    /// change to stock.
+    /// Creates an item, and [lists it as limited](Self::list_as_limited). Creating it again with the same supply only
+    /// finishes that. Operators only, like every change to stock.
     pub async fn create_item(&self, scope: Scope, item: &str, supply: Supply) -> Result<(), Error> {
-        self.change_stock(scope, vec![(item.to_owned(), StockChange::Create(supply))]).await
+        self.change_stock(scope, vec![(item.to_owned(), StockChange::Create(supply))]).await?;
+        self.list_as_limited(scope, &[item.to_owned()]).await
+    }
+
+    /// Lists items that a seam has given stock as having a limit, so that an offline till refuses to sell them as unlimited.
+    /// It returns once servers have that. It changes no listing that says either, and none that the role may not write.
+    pub async fn list_as_limited(&self, scope: Scope, items: &[String]) -> Result<(), Error> {
+        // A space ends an item's name in the catalog, so the seated items of 0.1.0 that have one cannot be listed.
+        let items = items.iter().filter(|item| !item.contains(|c: char| c == ' ' || c.is_control()));
+        let mut keys = Vec::from_iter(items.map(|item| Switch::Unlimited.key(item)));
+        keys.retain(|key| self.rehearse(|transaction| transaction.put(scope, key, "false")).is_ok());
+        let mut last = None;
+        for part in keys.chunks(LISTED_PER_GROUP) {
+            let mut unlisted = Vec::from_iter(part.iter().map(String::as_str));
+            let listed = self.fetch(scope, &unlisted, &[]).await?.entries;
+            unlisted.retain(|key| !listed.iter().any(|entry| entry.key == *key && entry.value().is_some()));
+            if !unlisted.is_empty() {
+                let list = self.transact(|transaction| {
+                    unlisted.iter().try_for_each(|key| transaction.put(scope, key, "false"))
+                });
+                last = Some(list.await?);
+            }
+        }
+        match last {
+            Some(commit) => commit.received().await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// Adds units to an item. To be able to retry after a lost answer, use [`Self::change_stock_once`].

@@ -186,24 +186,6 @@ impl Catalog {
         self.write(scope, rows, |transaction| add(transaction).and_then(|()| also(transaction))).await
     }
 
-    /// Lists items that a seam has given stock as having a limit, so that an offline till refuses to sell them as unlimited.
-    /// It returns once servers have that. It changes no listing that says so already, and none that the role may not write.
-    pub async fn list_as_limited(&self, scope: Scope, items: &[String]) -> Result<(), Error> {
-        let may_list = |item: &&String| {
-            let key = Switch::Unlimited.key(item);
-            is_name(item) && self.device.rehearse(|transaction| transaction.put(scope, &key, "false")).is_ok()
-        };
-        let mut items = Vec::from_iter(items.iter().filter(may_list));
-        let listed = self.fetch(scope, items.iter().copied()).await?;
-        items.retain(|item| listed.get(&*spelling::composed(item)).and_then(Listing::is_unlimited).is_none());
-        if !items.is_empty() {
-            let limited = Listing { unlimited: Some(false), ..Listing::default() };
-            let changes = items.into_iter().map(|item| (item.clone(), limited.clone())).collect();
-            self.set_all(scope, &changes).await?.received().await?;
-        }
-        Ok(())
-    }
-
     /// Deletes an item's stock, if all its units are free, and then its listing. Repeat it if it is cut short.
     pub async fn delete(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
         let delete_stock = |changes| self.device.change_stock(scope, changes).map_ok(drop).err_into();
