@@ -4,7 +4,7 @@ from pathlib import Path
 
 from pytest import mark
 
-from cases.rig import BEER, CONTROL, Cluster, expect, line, sync
+from cases.rig import BEER, CONTROL, Cluster, expect, line, result, sync
 from cases.rig.processes import Ran
 
 ONE_STALL = '[role.stall]\nread = ["@home:order/fri/main/", "*:catalog/"]\nwrite = ["@home:"]\nsell = ["@home:"]\n'
@@ -67,3 +67,20 @@ def test_a_new_counted_item_is_imported_only_if_something_says_whether_it_admits
     load("north,pass,100,60.00,yes,\nnorth,friday,100,30.00,,fri\nnorth,cap,5,9.00,no,\n").must()
     load("north,mug,5,7.00,,\n", "--goods").must()
     load("north,pass,100,65.00,,\nnorth,mug,5,8.00,,\n").must()
+
+
+@mark.fixed("N6")
+@mark.parametrize("op", ["refund", "upgrade"])
+@mark.parametrize("moved_on_by", ["sale", "refund"])
+def test_a_till_that_has_moved_on_to_another_day_changes_no_earlier_day_unasked(op: str, moved_on_by: str) -> None:
+    desk = Cluster().device("supervisor")
+    first, second = (desk.sell(number, BEER)["sale"] for number in (1, 2))
+    if moved_on_by == "sale":
+        desk.sell(3, BEER, day="sat")
+    else:
+        desk.ask("refund", sale=second, day="sat")
+    more = {"to": line("wine", price=700, unlimited=True)} if op == "upgrade" else {}
+    answer = desk.attempt(op, sale=first, **more)
+    expect(result(answer) == "bad_request" and desk.ask("takings", day="fri")["total"] == 1000, f"Friday has changed: {answer}")
+    desk.ask(op, sale=first, day="sat", **more)
+    desk.ask(op, sale=desk.sell(4, BEER, day="sun")["sale"], **more)

@@ -224,6 +224,10 @@ impl Till {
     }
 }
 
+pub(crate) fn last_sale(view: &View<'_>) -> Result<Option<SaleName>, DeviceError> {
+    Ok(Counterfoil::read(view, LAST_SALE_MEMO)?.map(|last| last.sale))
+}
+
 /// Takes rows that the device is shown. Remembers it if they end a place of the till's last sale, and says whether they do.
 pub(crate) fn note_shown(device: &Device, entries: &[Entry]) -> Result<bool, DeviceError> {
     LaterRows::pass_on(device, entries);

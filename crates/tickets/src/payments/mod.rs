@@ -10,6 +10,7 @@
 //! | `bill` | what an order says besides its prices |
 //! | `breakdown` | what a payment says besides its amount |
 //! | `correct` | moving a sale's payment to other tenders |
+//! | `day` | which day's takings a later payment is in |
 //!
 //! [`crate::books`] shares discounts and tax among a sale's places.
 
@@ -17,6 +18,7 @@ mod bill;
 mod breakdown;
 mod correct;
 mod currency;
+mod day;
 mod tax;
 mod tenders;
 
@@ -25,13 +27,14 @@ pub use breakdown::{Breakdown, Correction};
 pub use correct::Corrected;
 pub(crate) use correct::{CORRECTED_MEMO_PREFIX, Told};
 pub use currency::Currency;
+pub(crate) use day::settle_day;
 use seamline_core::{Format, Scope};
 use seamline_device::Device;
 pub use tax::{Tax, TaxRate};
 pub(crate) use tenders::Paying;
 pub use tenders::{Tender, Tendered};
 
-use crate::{Money, SaleName};
+use crate::{Money, Name, SaleName};
 
 /// Why a price or a payment cannot be as it was given.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +94,10 @@ pub enum PaymentError {
     NotOwnPayment(SaleName),
     #[error("order {0} names no currency, and the cluster may have several: refund it, and make a new sale")]
     OrderHasNoCurrency(SaleName),
+    #[error(
+        "sale {sale} is of another day than {latest}, on which this till last traded: name today's trading `day`"
+    )]
+    WhichDay { sale: SaleName, latest: Name },
     #[error("sale {0} has been voided, so it has no payment to correct")]
     Voided(SaleName),
     #[error("this device's role may not correct a payment, as the shipped role `cashier` may ({0})")]
