@@ -8,4 +8,4 @@
 
 **Fix.** Such an upgrade is refused unless the till knows that the cluster has at most one currency, or it names none itself and the order is of its own site. The site's present currency would have been another guess.
 
-**Test.** `scripts/test-cases money-3`.
+**Test.** `scripts/test-cases money-3`, which also makes every payment beside no, one and two currencies, on fresh and restored tills.
