@@ -123,7 +123,7 @@ def test_postgresql_matches_the_takings_through_kills_an_erasure_and_an_archive(
         gateways[0].start()
         selling.result()
     north.sync()
-    south.ask("refund", sale="north/fri/main/0", tender="cash")
+    south.ask("refund", sale="north/fri/main/0", tender="cash", day="fri")
     north.ask("correct", sale="north/sat/main/ada", tender="voucher")
     until(lambda: matches(postgres, desks), 0.5)
     assert "Byron" not in run(postgres.programs / "pg_dump", "-d", postgres.url).must()
