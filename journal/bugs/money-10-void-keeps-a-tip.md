@@ -8,4 +8,6 @@
 
 **Fix.** Once the cluster has corrections, a till voids a sale from before its restore only if the ledger has nothing but that sale's payment. A cashier may not read the ledger, and needs a supervisor's refund.
 
+The first fix also refused a later sale's void once the *cluster* had been restored, which the model's cases found. A till's note of its later sales now outlasts that.
+
 **Test.** `scripts/test-cases money-10`.

@@ -57,8 +57,10 @@ impl Till {
 
     /// The memo that a new sale must leave for [`Self::has_sold_since_restore`], if the till was ever restored.
     pub(crate) fn fresh_memo(&self, sale: &SaleName) -> Result<Option<String>, Error> {
-        let name = || format!("{FRESH_MEMO_PREFIX}{} {}", memo_name(sale), self.device.holder());
-        Ok(self.device.may_have_forgotten_groups()?.then(name))
+        if !self.device.may_have_forgotten_groups()? {
+            return Ok(None);
+        }
+        Ok(Some(format!("{FRESH_MEMO_PREFIX}{} {}", memo_name(sale), self.device.holder_since_gap()?)))
     }
 
     /// Whether the till made a sale after its last restore, and so remembers all that it did to that sale.

@@ -76,6 +76,12 @@ impl<S: Storage> Replica<S> {
         Ok(self.io.storage().get(&Table::Gap.key())?.is_some())
     }
 
+    /// The holder that it became when it last may have forgotten groups. If that was not noted, it is the present one.
+    pub(crate) fn holder_since_gap(&self) -> Result<seamline_core::HolderId, Error> {
+        let life = storage::load(self.io.storage(), &last_gap_key())?.unwrap_or(self.outbox.epoch().id);
+        Ok(seamline_core::HolderId::of_life(self.identity.device, life))
+    }
+
     /// The life that it began when it last found its database to be a restored copy.
     pub(crate) fn copied_in(&self) -> Result<Option<LifeId>, Error> {
         Ok(storage::load(self.io.storage(), &copied_key())?)
@@ -100,6 +106,7 @@ impl<S: Storage> Replica<S> {
         let may_be_a_copy = |stored| !inherits || self.outbox.epoch().has_found_copy(stored);
         if stored_epoch.is_some_and(may_be_a_copy) {
             batch.put(Table::Gap.key(), &true);
+            batch.put(last_gap_key(), &self.outbox.epoch().id);
             batch.delete(Table::Healed.key());
         }
         if self.restores.is_restored_copy {
@@ -165,6 +172,10 @@ impl<S: Storage> Replica<S> {
         }
         Ok(())
     }
+}
+
+fn last_gap_key() -> Vec<u8> {
+    Table::Gap.key_at(0, "last")
 }
 
 fn copied_key() -> Vec<u8> {

@@ -34,6 +34,13 @@ impl Device {
         Ok(())
     }
 
+    /// An id that changes whenever the device [may have forgotten groups](Self::may_have_forgotten_groups). Unlike
+    /// [`Self::holder`], it outlasts a restore of the cluster.
+    #[doc(hidden)]
+    pub fn holder_since_gap(&self) -> Result<seamline_core::HolderId, Error> {
+        self.shared().look(|replica| replica.holder_since_gap())
+    }
+
     /// Whether the device has ever started over, since its cluster was restored or had lost history.
     pub fn has_started_over(&self) -> Result<bool, Error> {
         self.shared().look(|replica| replica.has_started_over())
