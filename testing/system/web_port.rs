@@ -209,6 +209,26 @@ async fn the_port_takes_no_operator_and_no_message_that_a_device_would_not_send(
     }
 }
 
+/// No message ever ends, so none is counted as empty.
+#[tokio::test]
+async fn a_caller_that_sends_only_empty_frames_is_cut_off() {
+    const BEGINNING: [u8; 6] = [0x02, 0x80, 0, 0, 0, 0];
+    const CONTINUATION: [u8; 6] = [0x00, 0x80, 0, 0, 0, 0];
+    /// Several times what the two ends' socket buffers hold.
+    const SENT_BYTES_MAX: usize = 64 << 20;
+
+    let (_cluster, doors) = start(|_| "").await;
+    let mut socket = doors[&1].open().await.unwrap();
+    socket.send(Message::binary(vec![22, 3, 1, 64, 0])).await.unwrap();
+    socket.get_mut().write_all(&BEGINNING).await.unwrap();
+    let frames = CONTINUATION.repeat(10_000);
+    let mut sent_bytes = 0;
+    while socket.get_mut().write_all(&frames).await.is_ok() {
+        sent_bytes += frames.len();
+        assert!(sent_bytes < SENT_BYTES_MAX, "the server reads empty frames without end");
+    }
+}
+
 /// nginx with the shipped configuration, and the doors that it has.
 async fn start_nginx(cluster: &Cluster, doors: &BTreeMap<u16, Door>) -> (Child, BTreeMap<u16, Door>) {
     let ([address, _], directory) = (free_addresses(), cluster.path("."));

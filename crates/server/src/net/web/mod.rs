@@ -9,6 +9,7 @@
 //! share one address, which may also be a peer's.
 
 mod certificate;
+mod metered;
 mod tunnel;
 
 use std::io;

@@ -16,6 +16,7 @@ use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_tungstenite::{WebSocketStream, accept_async_with_config};
 use tokio_util::either::Either;
 
+use super::metered::Metered;
 use crate::net::handshakes::Call;
 
 /// A message is held until it is whole, so this is what a stranger can make a server keep. It has room for any TLS record.
@@ -30,7 +31,7 @@ const EMPTY_MESSAGES_MAX: u32 = 64;
 type Outer = Either<TcpStream, TlsStream<TcpStream>>;
 
 pub(in crate::net) struct WebSocket {
-    messages: WebSocketStream<Outer>,
+    messages: WebSocketStream<Metered<Outer>>,
     /// The rest of the last message.
     unread: Bytes,
     /// How many messages in a row have had no bytes.
@@ -46,7 +47,7 @@ impl WebSocket {
             .max_write_buffer_size(2 * WRITE_BYTES)
             .max_message_size(Some(RECEIVED_BYTES_MAX))
             .max_frame_size(Some(RECEIVED_BYTES_MAX));
-        let messages = accept_async_with_config(outer, Some(config)).await?;
+        let messages = accept_async_with_config(Metered::new(outer), Some(config)).await?;
         Ok(Self { messages, unread: Bytes::new(), empty_messages: 0 })
     }
 
@@ -57,6 +58,7 @@ impl WebSocket {
                 None | Some(Message::Close(_)) => return Poll::Ready(Ok(Bytes::new())),
                 Some(Message::Binary(bytes)) if !bytes.is_empty() => {
                     self.empty_messages = 0;
+                    self.messages.get_mut().note_message(bytes.len());
                     return Poll::Ready(Ok(bytes));
                 }
                 Some(Message::Text(_)) => return Poll::Ready(Err(io::Error::other("a message was text"))),
@@ -94,7 +96,7 @@ impl Call for WebSocket {
 
 impl Tunnel for WebSocket {
     fn socket(&mut self) -> &mut TcpStream {
-        match self.messages.get_mut() {
+        match &mut self.messages.get_mut().stream {
             Either::Left(stream) => stream,
             Either::Right(stream) => stream.get_mut().0,
         }
