@@ -13,7 +13,7 @@ from cases.rig.regions import (
 from pytest import mark
 
 
-@mark.bug("far-8")
+@mark.fixed("far-8")
 def test_a_till_that_was_off_while_its_far_host_changed_gets_receipts() -> None:
     cluster, till = three_regions(alpha=[1, 2, 3])
     if not CONTROL:
@@ -41,7 +41,7 @@ def receipt_time_s(cluster: Cluster, till: Device, id: int) -> float:
     return taken_s
 
 
-@mark.bug("far-10")
+@mark.fixed("far-10")
 def test_a_till_gets_prompt_receipts_each_time_that_its_region_falls_silent() -> None:
     cluster, till = three_regions(is_proxied=False)
     times_s = [round(receipt_time_s(cluster, till, id), 1) for id in range(1 if CONTROL else 6)]

@@ -6,7 +6,7 @@ from pytest import mark
 SURVIVORS = range(4, 10)
 
 
-@mark.bug("shop-5")
+@mark.fixed("shop-5")
 def test_a_gateway_follows_its_site_to_the_new_hosts_within_a_minute() -> None:
     """It reaches only the site's new region. With all regions in reach, the wait depends on which servers it asks first."""
     cluster = Cluster(is_proxied=True, tour=[1, 4, 7], south=[4, 5, 6], west=[7, 8, 9], regions="aaabbbccc")

@@ -10,7 +10,7 @@ def three_regions(**hosts: list[int]) -> Cluster:
     return Cluster(is_proxied=True, tour=[1, 4, 7], south=[4, 5, 6], west=[7, 8, 9], regions="aaabbbccc", **hosts)
 
 
-@mark.bug("badge-4")
+@mark.fixed("badge-4")
 def test_a_till_that_stays_in_touch_with_its_far_host_does_not_expire() -> None:
     cluster = three_regions()
     cluster.must("cluster", "certificate-life", 30)

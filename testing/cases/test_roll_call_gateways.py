@@ -7,7 +7,7 @@ from cases.rig.regions import GIVE_UP, REGION_A, SURVIVORS, lose_region, three_r
 from pytest import mark
 
 
-@mark.bug("far-11", race=True)
+@mark.fixed("far-11", race=True)
 def test_a_gateway_that_runs_and_saw_the_last_moments_is_not_listed_as_absent() -> None:
     cluster, till = three_regions()
     gateway = cluster.gateway()

@@ -11,12 +11,12 @@
 //! A sale may be shown or uploaded only once the witness has it, or a backup from before it could sell its units again.
 //! So the open first brings the witness up to the last run's database, and fails if it cannot.
 
-use seamline_core::{Moment, Topology};
+use seamline_core::Moment;
 use seamline_device_store::Store;
 
 use super::{Replica, Setup};
 use crate::outbox::HolderEpoch;
-use crate::storage::{Storage, StorageError};
+use crate::storage::StorageError;
 use crate::{Error, Witness};
 
 impl Replica<Store> {
@@ -46,19 +46,6 @@ impl Replica<Store> {
     }
 }
 
-impl<S: Storage> Replica<S> {
-    /// Takes no more of a topology than where the hosts are, which needs no disk. A restore is followed in memory.
-    pub(super) fn take_way(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
-        if topology.incarnation != self.topology.incarnation {
-            return self.take_topology(now, topology);
-        }
-        if topology.supersedes(&self.topology) && self.can_use(&topology) {
-            self.dial_by(&topology);
-        }
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 #[allow(clippy::disallowed_methods, reason = "it uses real files")]
 mod tests {
@@ -72,7 +59,7 @@ mod tests {
     use seamline_device_store::Disk;
 
     use super::*;
-    use crate::storage::{self, Table, WriteBatch};
+    use crate::storage::{self, Storage, Table, WriteBatch};
 
     const FIRST_HOLDER: LifeId = LifeId(1);
 

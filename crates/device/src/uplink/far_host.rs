@@ -31,6 +31,10 @@ pub(super) struct FarHost {
     parked_at: Option<ServerId>,
 }
 
+fn far_host_in(topology: &Topology, home: Scope) -> Option<(ServerId, String)> {
+    topology.far_host(home).map(|server| (server, topology.servers[&server].address.clone()))
+}
+
 impl FarHost {
     pub fn new(now: Moment) -> Self {
         let (server, is_wanted, is_parking, parked) = Default::default();
@@ -38,9 +42,17 @@ impl FarHost {
     }
 
     pub fn follow(&mut self, home: Scope, topology: &Topology) {
-        self.server =
-            topology.far_host(home).map(|server| (server, topology.servers[&server].address.clone()));
+        self.server = far_host_in(topology, home);
         self.forget_parked();
+    }
+
+    /// Changes nothing unless the far host is another. That one has refused nothing yet, and is called at once.
+    pub fn follow_news(&mut self, now: Moment, home: Scope, topology: &Topology) {
+        if self.server != far_host_in(topology, home) {
+            self.follow(home, topology);
+            self.refusals = 0;
+            self.call_at = now;
+        }
     }
 
     pub fn is(&self, server: ServerId) -> bool {

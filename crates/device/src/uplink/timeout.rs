@@ -3,6 +3,7 @@
 //! A paused server should be left within a second, but a slow, lossy link is often silent for longer, and
 //! would be left for ever. One timeout cannot tell them apart; a second one can. If the next server seems
 //! just as slow, the trouble is probably the link, and the timeout doubles each time until it suffices.
+//! A far host that takes the device shows that the hosts were down, so their timeouts say nothing of the link.
 //!
 //! Servers know when they are all slow, and say so. The timeout then stretches as theirs do, without being tried first.
 
@@ -20,6 +21,8 @@ const FORGIVE_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Debug, Default)]
 pub(super) struct Timeout {
     timeouts: u32,
+    /// How many of those were not the far host's.
+    at_hosts: u32,
     counted_at: Moment,
     slowness: Option<Slowness>,
 }
@@ -48,9 +51,17 @@ impl Timeout {
         self.slowness = Some(Slowness { scale, heard_at: now, unrepeated_for: Duration::ZERO });
     }
 
-    pub fn ran_out(&mut self, now: Moment) {
-        self.timeouts = (self.timeouts + 1).min(DOUBLINGS_MAX + 1);
+    pub fn ran_out(&mut self, now: Moment, is_at_host: bool) {
+        if self.timeouts <= DOUBLINGS_MAX {
+            self.timeouts += 1;
+            self.at_hosts += u32::from(is_at_host);
+        }
         self.counted_at = now;
+    }
+
+    /// The far host's own timeouts stay, or a thin link to it would never get the time that it needs.
+    pub fn blame_hosts(&mut self) {
+        self.timeouts -= std::mem::take(&mut self.at_hosts);
     }
 
     /// Time that a large message has spent arriving shows no shorter timeout to be enough.
@@ -67,6 +78,7 @@ impl Timeout {
         });
         if now - self.counted_at >= FORGIVE_INTERVAL + self.get() {
             self.timeouts = self.timeouts.saturating_sub(1);
+            self.at_hosts = self.at_hosts.saturating_sub(1);
             self.counted_at = now;
         }
     }

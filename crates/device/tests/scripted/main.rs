@@ -26,4 +26,5 @@ mod shown;
 mod starting_over;
 mod stock;
 mod syncs;
+mod topologies;
 mod view;
