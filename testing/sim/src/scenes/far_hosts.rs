@@ -264,6 +264,7 @@ fn a_revoked_till_gets_no_receipt_from_a_far_host() -> Verdict {
     assert_eq!(world.coverage.times("region: a far host gave a receipt"), 0);
     world.mend_servers();
     until_received(&mut world)?;
+    world.run_for(ms(5000))?;
     assert_eq!(world.whole_quarantine().len(), 1);
     require_sold(&mut world, 0)
 }
