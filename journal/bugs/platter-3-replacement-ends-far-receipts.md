@@ -8,6 +8,6 @@
 
 **Fix.** The steward leaves a scope that has far hosts where it is while all its hosts are silent. The order goes on at their return, or ends with the region's give-up. `show` says what it waits for.
 
-**Cost.** Three dead hosts in a region that lives on cannot be drained. Start one with an empty disk, and it copies the scope from a far host.
+**Cost.** Three dead hosts in a region that lives on cannot be drained until [their seam is forced](ridge-1-forced-site-stayed-on-dead-hosts.md), or one is started with an empty disk.
 
 **Test.** The case `platter-3`, and the scene `a_drain_and_a_move_wait_while_far_hosts_stand_in`, with the fail point `silent-site-is-moved`.

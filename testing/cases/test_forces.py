@@ -221,7 +221,7 @@ def test_with_two_dead_it_says_none_now_until_they_are_shut_out(dead):
         for number in dead:
             if number != 2:
                 cluster.must("cluster", "replace", number)
-            cluster.must("cluster", "shut-out", number, "--accept-refusing-tickets")
+            cluster.must("cluster", "shut-out", number)
     expect(eventually(lambda: result(office.offer(2, line("cap"))) == "sold_out", 30, 1), "nobody hears `sold_out`")
 
 

@@ -1,7 +1,7 @@
 """Servers are replaced while a region is down."""
 
-from cases.rig import BEER, CONTROL, eventually, expect, until
-from cases.rig.regions import BOUNDED_LOGS, REGION_A, SURVIVORS, keepers, nine_servers, trade_until_the_floor_rises, within
+from cases.rig import BEER, CONTROL, Cluster, eventually, expect, line, result, until
+from cases.rig.regions import BOUNDED_LOGS, FLAG, REGION_A, SURVIVORS, keepers, nine_servers, trade_until_the_floor_rises, within
 from pytest import mark
 
 
@@ -44,3 +44,19 @@ def test_a_till_still_gets_receipts_after_a_dead_host_is_replaced_during_an_outa
         within(15, cluster, "cluster", "replace", 2)  # This may be refused, or wait for the region.
     sale = till.sell(3, BEER)
     expect(eventually(lambda: till.has_receipt(sale["group"]), 45), f"the till's receipts stop: it waits for {till.status('waiting_for')}")
+
+
+@mark.fixed("ridge-1")
+def test_three_dead_hosts_are_replaced_once_their_seam_is_forced() -> None:
+    """With two regions, none can be given up."""
+    cluster = Cluster(regions="aaabbbb", tour=[4, 5, 6], spares=[7])
+    office = cluster.office(cap=5)
+    first = office.sell(1, line("cap"))["sale"]
+    until(lambda: first in cluster.confirmed())
+    dead = (1, 2) if CONTROL else REGION_A
+    cluster.kill(*dead)
+    until(lambda: cluster.command("cluster", "force-seam", "north", FLAG).worked, 1)
+    for number in dead:
+        expect(within(90, cluster, "cluster", "replace", number).worked, f"server {number} cannot be replaced")
+    expect(office.syncs() and result(office.offer(2, line("cap"))) == "confirmed", "the site does not sell again")
+    assert first in cluster.confirmed()

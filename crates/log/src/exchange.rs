@@ -189,7 +189,7 @@ impl Lanes {
             context.output.counters.rival_floors += 1;
         }
         let is_safe = floor.covers(&self.forgotten());
-        let awaits_turn = is_safe && !self.is_turn_to_skip(floor, context);
+        let awaits_turn = is_safe && self.awaits_turn(floor, context);
         self.skip_if_safe((from, pull), floor, is_safe, awaits_turn, context)
     }
 

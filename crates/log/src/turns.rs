@@ -9,10 +9,11 @@
 //! have to cross the uplink after the skip.
 //!
 //! This only ever delays a skip, so none of it bears on safety. Nor can hosts wait for each other in a circle: one that lacks
-//! a site waits for nobody, and the others go in the order of their ids.
+//! a site waits for nobody, and the others go in the order of their ids. And a host can be heard on site although it gets
+//! nowhere, as when its disk hangs or it alone has no uplink. So a wait lasts only while a host that is ahead keeps up.
 
 use seamline_cluster::Floor;
-use seamline_core::{Scope, ServerId, fail_point};
+use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
 use seamline_store::Frontier;
 
 use super::Lanes;
@@ -22,6 +23,18 @@ use crate::Context;
 /// For how many timeouts a host must have had its sites before it goes ahead. By then it has heard the other hosts, and
 /// has heard that they are following it, if they are.
 const WHOLE_TIMEOUTS: u32 = 3;
+/// For how many timeouts a site's first host waits while nothing moves. Each further one waits so much longer, so that they
+/// still go one by one.
+const STANDSTILL_TIMEOUTS: u32 = 15;
+
+/// A wait for this server's turn, in which nothing has moved.
+pub(super) struct Standstill {
+    since: Moment,
+    /// The floor that it would skip to.
+    floor: Frontier,
+    /// See [`Lanes::far_batches_ahead`].
+    far_batches_ahead: Option<u64>,
+}
 
 impl Context<'_> {
     /// The sites that this server hosts and that have far hosts. The floor passes all the hosts of no other.
@@ -48,10 +61,42 @@ impl Lanes {
         if !context.has_its_sites() {
             self.lacked_site_at = context.now;
         }
+        self.standstill = self.standstill.take().filter(|standstill| {
+            let mut present = self.peers.reports(context.now).map(|(peer, _)| peer);
+            let has_uplink = present.any(|peer| !context.topology.are_near(context.me, peer));
+            let is_waiting = has_uplink && !self.log.held().covers(&standstill.floor);
+            let ahead = self.far_batches_ahead(context);
+            is_waiting && ahead.is_some() && ahead == standstill.far_batches_ahead
+        });
     }
 
-    /// Whether this server may now give up its scopes for a floor that has passed it.
-    pub(super) fn is_turn_to_skip(&self, floor: &Frontier, context: &Context) -> bool {
+    /// How many batches of other regions the hosts that are ahead say that they hold. None if one of them lacks none, since
+    /// it may well be copying while nothing else is written.
+    fn far_batches_ahead(&self, context: &Context) -> Option<u64> {
+        let is_far = |last: &Position| !context.topology.are_near(context.me, last.lane.server);
+        let ahead = context.peers().into_iter().filter(|&peer| self.is_reported_ahead(peer, context));
+        let count = |held: &Frontier| {
+            let is_behind = self.peers.held(context.now).filter(is_far).any(|last| !held.includes(last));
+            is_behind.then(|| held.positions().filter(is_far).map(|last| last.number).sum::<u64>())
+        };
+        ahead.filter_map(|peer| self.peers.held_by(peer, context.now)).map(count).sum()
+    }
+
+    /// Whether this server must wait before it gives up its scopes for a floor that has passed it.
+    pub(super) fn awaits_turn(&mut self, floor: &Frontier, context: &Context) -> bool {
+        if self.is_turn_to_skip(floor, context) {
+            return false;
+        }
+        let far_batches_ahead = self.far_batches_ahead(context);
+        let begin = || Standstill { since: context.now, floor: floor.clone(), far_batches_ahead };
+        let since = self.standstill.get_or_insert_with(begin).since;
+        let place = |site| context.topology.voters(site).iter().filter(|&&host| host <= context.me).count();
+        let place = context.sites_with_far_hosts().map(place).max().unwrap_or(1) as u32;
+        context.now - since < place * STANDSTILL_TIMEOUTS * self.peers.timeout()
+            || fail_point!("stuck-host-keeps-its-turn")
+    }
+
+    fn is_turn_to_skip(&self, floor: &Frontier, context: &Context) -> bool {
         if !context.has_its_sites() || fail_point!("site-skips-all-at-once") {
             return true;
         }

@@ -97,7 +97,10 @@ pub fn scope_state(overview: &Overview, scope: Scope) -> String {
         });
     }
     if overview.is_left_to_far_hosts(scope) {
-        remarks.push("it stays on its hosts until one is back, or their region is given up".to_owned());
+        remarks.push(
+            "it stays on its hosts until one is back, its seam is forced, or their region is given up"
+                .to_owned(),
+        );
     }
     let is_hosted = overview.present.values().any(|standing| standing.hosted.contains(&scope));
     if let Some(keeper) = overview.keeper_of_set_aside(scope).filter(|_| !is_hosted) {

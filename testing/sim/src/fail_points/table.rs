@@ -61,6 +61,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("silent-site-is-moved", keepers::a_drain_and_a_move_wait_while_far_hosts_stand_in, &[Progress]),
     // The hosts of a site that the floor has passed skip ahead in turn.
     Guard::scene("site-skips-all-at-once", returning_sites::a_site_sells_whenever_its_uplink_fails_again, &[Progress]),
+    // But none waits for a host that gets nowhere.
+    Guard::scene("stuck-host-keeps-its-turn", returning_sites::the_others_catch_up_while_one_host_has_no_uplink, &[Progress]),
     // The others go on without the one that is ahead.
     Guard::scene("site-waits-for-the-host-ahead", returning_sites::a_site_restarts_with_no_uplink_while_one_host_is_ahead, &[Progress]),
     // A customer's claim on a stock scope that is down gets a final answer.

@@ -1,13 +1,15 @@
 //! The floor has passed all of north's hosts, and their uplink returns. They catch up in turn, and the site sells throughout.
 
+use seamline_core::ServerId;
+
 use super::keepers::{
     FIRST_SALES, SITE, aged, cut_the_uplink, raise_the_floor, require_site_to_sell, slow_to_copy, with_north,
 };
 use super::last_copies::status;
-use super::outboxes::require_sold;
+use super::outboxes::{require_sold, sell};
 use super::{catch_moment, ids, ms};
 use crate::plan::Plan;
-use crate::steps::heal;
+use crate::steps::{FOR_GOOD, heal};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -62,6 +64,45 @@ pub(crate) fn a_site_restarts_with_no_uplink_while_one_host_is_ahead() -> Verdic
     require_sold(&mut world, FIRST_SALES as i64 + 1)
 }
 
+/// It loses that before it has gone ahead, or after.
+#[cfg_attr(test, test)]
+pub(crate) fn the_others_catch_up_while_one_host_has_no_uplink() -> Verdict {
+    for is_ahead in [false, true] {
+        let mut world = aged(slow_to_copy())?;
+        cut_the_uplink(&mut world);
+        raise_the_floor(&mut world)?;
+        world.links.rejoin();
+        if is_ahead {
+            until_copying(&mut world, 1)?;
+        }
+        let (_, rest) = world.region_and_rest(ServerId(1));
+        world.links.divide(&ids(&[1]), &rest, false, FOR_GOOD);
+        sell(&mut world, FIRST_SALES..FIRST_SALES + 1, 20)?;
+        for _ in 0..150 {
+            world.run_for(ms(1000))?;
+            let has_north = with_north(&world, true).iter().any(|host| [2, 3].contains(host));
+            Rule::Progress.require(has_north, || "both have given up north at once".into())?;
+        }
+        let are_through =
+            [2, 3].into_iter().all(|host| status(&world, host).floor >= status(&world, 7).floor);
+        Rule::Progress.require(are_through, || "they still wait for the first host".into())?;
+        heal(&mut world)?;
+        require_sold(&mut world, FIRST_SALES as i64 + 1)?;
+    }
+    Ok(())
+}
+
+/// The copy takes longer than any host waits in a standstill, and nothing is written meanwhile.
+#[test]
+fn no_host_loses_its_turn_for_copying_slowly() -> Verdict {
+    let mut plan = slow_to_copy();
+    plan.tuning.copy_bytes_per_s /= 10;
+    let mut world = until_one_goes_ahead(plan)?;
+    world.run_for(ms(60_000))?;
+    let hosts = Vec::from_iter(with_north(&world, true).into_iter().filter(|it| SITE.contains(it)));
+    Rule::Progress.require(hosts == [2, 3], || format!("{hosts:?} have north"))
+}
+
 #[test]
 fn two_hosts_have_the_site_and_receipts_go_on_while_it_catches_up() -> Verdict {
     let mut world = until_one_goes_ahead(slow_to_copy())?;
@@ -78,9 +119,7 @@ fn two_hosts_have_the_site_and_receipts_go_on_while_it_catches_up() -> Verdict {
 #[test]
 fn the_others_catch_up_whatever_becomes_of_the_host_that_is_ahead() -> Verdict {
     use crate::plan::scope;
-    use crate::steps::FOR_GOOD;
     use crate::world::Volumes;
-    use seamline_core::ServerId;
     let faults: [fn(&mut World); 3] = [
         |_| {},
         |world| world.cut_server_power(ServerId(1), FOR_GOOD),
