@@ -6,7 +6,7 @@
 //! | the home | a router knows since |
 //! | --- | --- |
 //! | has no leader, or one that is stuck | its voters name the items again and again. Word that is not repeated lapses. |
-//! | is cut off, dead or far behind, or has yet to merge what was parked or is on devices alone | this server's standing census has lapsed. The refund may then be of any item. |
+//! | is cut off, dead or behind a backlog either way, or has yet to merge what was parked or is on devices alone | this server's standing census has lapsed. The refund may then be of any item. |
 //!
 //! Both take a moment to show. So the refusal of a pending sale, which is final, waits for a census that began after its claim, and
 //! then for word of any refund that the census has brought to its home.

@@ -185,6 +185,11 @@ impl Census {
         Ok(is_over.then_some(Err(shortfall)))
     }
 
+    /// All that the members held, by their latest answers that the cut has.
+    pub fn found(&self) -> Frontier {
+        self.merged.values().flat_map(|answer| answer.held.positions()).collect()
+    }
+
     /// Which of the members that count have answered since a ticket, with nothing that the cut lacks.
     pub fn turnout(&self, ticket: Ticket, counts: impl Fn(ServerId) -> bool, current: &Current) -> Turnout {
         let members = || current.topology.servers.keys().copied();

@@ -131,9 +131,15 @@ impl Receipts {
     }
 
     /// Keeps the standing census going, and tells the routers how it stands.
-    pub fn tick(&mut self, seams: &mut Seams, log: &LogLink, current: &Current) -> Result<()> {
+    pub fn tick(
+        &mut self,
+        seams: &mut Seams,
+        log: &LogLink,
+        floor: &Frontier,
+        current: &Current,
+    ) -> Result<()> {
         self.census.follow_cut(log, current, &mut self.outbox);
-        seams.note_census(self.standing.tick(&mut self.census, log, current)?, current.now);
+        seams.note_census(self.standing.tick(&mut self.census, log, floor, current)?, current.now);
         Ok(())
     }
 

@@ -20,6 +20,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("census-counts-the-departed", censuses::nothing_is_sold_out_soon_after_two_servers_fall_silent, &[TrueRefusal]),
     // And lapses with age.
     Guard::scene("census-never-lapses", censuses::nothing_is_sold_out_three_seconds_into_a_backlog, &[TrueRefusal]),
+    // And while a seam lacks what it has found.
+    Guard::scene("census-ignores-lagging-seams", censuses::nothing_is_sold_out_while_another_seam_is_behind_a_backlog, &[TrueRefusal]),
     // A decline waits for a census that began after its claim.
     Guard::scene("decline-trusts-an-earlier-census", censuses::no_pending_sale_is_declined_by_a_census_from_before_its_claim, &[TrueDecline]),
     // No census passes while devices may have what no server has.

@@ -65,11 +65,14 @@ fn refund_behind_a_backlog(world: &mut World) -> Verdict {
 
 #[cfg_attr(test, test)]
 pub(crate) fn nothing_is_sold_out_soon_after_two_servers_fall_silent() -> Verdict {
-    let mut world = sold_out()?;
-    world.links.divide(&ids(&[4, 5, 6]), &ids(&[1, 2, 3]), false, FOR_GOOD);
-    refund(&mut world)?;
-    world.run_for(ms(1400))?;
-    require_none_now(&mut world)
+    for (silent, rest) in [(&[4, 5, 6][..], &[1, 2, 3][..]), (&[4, 5], &[1, 2, 3, 6])] {
+        let mut world = sold_out()?;
+        world.links.divide(&ids(silent), &ids(rest), false, FOR_GOOD);
+        refund(&mut world)?;
+        world.run_for(ms(1400))?;
+        require_none_now(&mut world)?;
+    }
+    Ok(())
 }
 
 #[cfg_attr(test, test)]
@@ -78,6 +81,21 @@ pub(crate) fn nothing_is_sold_out_three_seconds_into_a_backlog() -> Verdict {
     refund_behind_a_backlog(&mut world)?;
     world.run_for(ms(3100))?;
     require_none_now(&mut world)
+}
+
+/// A refund in the north's backlog could be waiting for the south's seam, whose voters would not know of it.
+#[cfg_attr(test, test)]
+pub(crate) fn nothing_is_sold_out_while_another_seam_is_behind_a_backlog() -> Verdict {
+    let (mut world, south) = (sold_out()?, ids(&[4, 5, 6]));
+    south.iter().for_each(|&server| world.links.throttle(server, 100));
+    world.links.divide(&ids(&[1, 2, 3]), &south, true, world.now + ms(200));
+    let backlog = (0..100_000).map(|_| world.dice.number() as u8).collect();
+    put_value(&mut world, TILL, "backlog", backlog)?;
+    world.run_for(ms(10_000))?;
+    let answer = ask(&mut world)?;
+    Rule::TrueRefusal.require(answer == Some(Err(Refusal::NoneNow)), || {
+        format!("the south's seam is far behind, and a customer gets {answer:?}")
+    })
 }
 
 /// The last census to succeed is young enough for a customer, at one moment or another of its round.
