@@ -29,3 +29,7 @@ A model that wrote neither change tested both on real processes, and ran each fa
 - Before `finalize`, a give-up waited for a device that was revoked long before, until it is reinstated or the flag is given.
 - By reading, a gateway's lease can add its own time to the 3 s of promise 46.
 - `show` does not say that a host waits for its turn.
+
+## A seed that left pending sales waiting
+
+In the simulator's seed 21000000014, two removed servers were switched off and never shut out. Every census then failed for that reason, so two pending sales waited, as the limits say. The simulated operator now shuts such servers out once rest is 45 s overdue, within the same deadline as before. Seed 3000000016 was reported with it, but passed after ridge-3's fix, and was not traced.

@@ -43,7 +43,7 @@ pub(crate) fn mend_all(world: &mut World) {
 
 /// Waits until nothing is left to do, and for a good while no server has sealed a batch and no seam has held an election.
 pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
-    let deadline = world.now + RECOVERY_TIME_MAX;
+    let (halfway, deadline) = (world.now + RECOVERY_TIME_MAX / 2, world.now + RECOVERY_TIME_MAX);
     let sealed = |world: &World| -> u64 {
         world
             .hosts
@@ -61,7 +61,14 @@ pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
     // A till that has only just handed a grant back has yet to tell its server, so the wait does not shrink until a batch follows.
     let mut quiet_for = quiet_time(world);
     while world.now - quiet_since < quiet_for || world.now < led_by {
-        wait(world, deadline.saturating_sub(world.now), unrest)?;
+        wait(world, deadline.saturating_sub(world.now), |world| {
+            unrest(world).filter(|_| world.now < halfway)
+        })?;
+        if unrest(world).is_some() {
+            // No pending sale is declined while two removed servers may have a refund. The operator heeds their alarm.
+            crate::stranding::insist(world, World::shut_out_scrapped_servers)?;
+            wait(world, deadline.saturating_sub(world.now), unrest)?;
+        }
         wait(world, deadline.saturating_sub(world.now), lagging_server)?;
         quiet_for = quiet_for.max(quiet_time(world));
         if std::mem::replace(&mut batches, sealed(world)) != batches {
