@@ -320,7 +320,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // Or any that it once had.
     Guard::scene("salvage-forgets-old-hosts", outboxes::a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received, &[Durability, Soundness]),
     // Also before the seam's epoch shows the move.
-    Guard::scene("salvage-overlooks-a-move", outboxes::a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received, &[Durability, Soundness]),
+    Guard::scene("salvage-overlooks-a-move", outboxes::a_stand_in_does_not_replace_a_group_while_its_hosts_seam_has_yet_to_move, &[Durability, Soundness]),
     // A group in quarantine takes the place of its stand-in.
     Guard::scene("stand-in-hides-quarantine", outboxes::a_stand_in_brings_its_group_out_of_quarantine, &[Durability]),
     // Accepted groups are queued for the lane only once the last are merged.

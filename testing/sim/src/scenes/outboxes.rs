@@ -5,7 +5,7 @@ use seamline_core::{Dot, ServerId};
 use seamline_device::{Backing, Error, Record, salvage_records};
 use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Ruling};
 
-use super::{catch_moment, ids, ms, one_site, put, server_of, stage, with_host_apart};
+use super::{catch_moment, ids, ms, one_site, put, server_of, show, stage, with_host_apart};
 use crate::machine::OpenMap;
 use crate::oracle::agreed_scopes;
 use crate::ousting::insist;
@@ -118,8 +118,24 @@ pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_receiv
 #[cfg_attr(test, test)]
 pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received() -> Verdict {
     salvage_in_partition(one_site(5, 1), replace_first_host)?;
-    // With no far host, the canvass is under way when the host has left the topology and the seam has no new epoch yet.
+    // With no far host, the canvass is under way when the host leaves.
     salvage_in_partition(with_host_apart(one_site(5, 1), 3), replace_first_host)
+}
+
+/// A voter that restarts cannot vote while that host is silent. So the host leaves the topology, and the seam cannot hand over.
+#[cfg_attr(test, test)]
+pub(crate) fn a_stand_in_does_not_replace_a_group_while_its_hosts_seam_has_yet_to_move() -> Verdict {
+    let mut plan = with_host_apart(one_site(5, 1), 3);
+    plan.topology.scopes.insert(plan.topology.root, ids(&[2, 3, 5]));
+    salvage_in_partition(plan, |world| {
+        world.cut_server_power(ServerId(3), ms(100));
+        world.run_for(ms(5000))?;
+        replace_first_host(world)?;
+        world.run_for(ms(5000))?;
+        let charter = show(world, ServerId(2)).charters[&scope("north")].clone();
+        assert!(charter.voters.contains(&FIRST), "the seam has handed over");
+        Ok(())
+    })
 }
 
 /// The first host gives receipts while only a far server hears it. The device is salvaged on the other side.
