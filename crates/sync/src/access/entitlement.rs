@@ -50,8 +50,11 @@ pub fn may_enrol(enrolment: &Enrolment, current: &Current) -> disk::Result<bool>
 }
 
 /// Whether a token that names these hosts may have made a device already, of which no record is left. If one is, the seam judges by that.
+///
+/// A command uses its own token at once and shows it to nobody, whichever hosts its directory still names.
 pub fn may_be_used(enrolment: &Enrolment, hosts: &[ServerId], current: &Current) -> disk::Result<bool> {
-    Ok(current.may_have_lost_enrolment(enrolment.identity.home, hosts)
+    Ok(!enrolment.identity.is_errand()
+        && current.may_have_lost_enrolment(enrolment.identity.home, hosts)
         && enrolment_of(&enrolment.identity, current)?.is_none())
 }
 

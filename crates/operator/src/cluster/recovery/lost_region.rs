@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use seamline_core::rights::{key_of_freezing, key_of_loss};
-use seamline_core::{Format, Identity, Row, Scope};
+use seamline_core::{Format, Identity, Row, Scope, ServerId};
+use seamline_server::shell::OperatorCall;
 use seamline_server::{
-    Absence, CHARTER_KEY, DeviceAnswer, DeviceCall, LostRegion, Order, Progress, RollStage,
+    Absence, CHARTER_KEY, DeviceAnswer, DeviceCall, Inquiry, LostRegion, Order, Progress, RollStage,
 };
 use tokio::time::sleep;
 
@@ -32,6 +33,8 @@ const CANNOT_END: &str = "Some cannot account for their past, so only --accept-s
 const MERGING: &str = "No more devices are waited for. Their edits are merged once every server runs, and most hosts of each scope \
     have a copy. If servers are gone for good and cannot be replaced, run this with --accept-selling-twice --accept-losing-edits: edits \
     may then show before their causes.";
+const NEWCOMERS: &str = "That region was given up before. The servers that now have its name are running, and stay members: what \
+    follows is only about its old ones.";
 const FROZEN: &str = "The stock that its seams had is frozen. Check it against the payments of any till that is listed above, and \
     then run `seamline release-frozen`.\nKeep that region's servers STOPPED. If their keys may be stolen, run `seamline cluster shut-out` for each, once no device is waited for.";
 
@@ -82,7 +85,12 @@ async fn order(operator: &mut Operator<'_>, region: &str) -> Result<LostRegion> 
     if last.region() == region && last.stage() != RollStage::Over {
         return Ok(last);
     }
-    let is_new = !operator.overview().placement.topology.servers_in(region).is_empty();
+    let members = operator.overview().placement.topology.servers_in(region);
+    let is_new = !members.is_empty();
+    if is_new && last.region() == region && all_answer(operator, &members).await {
+        say!(operator, "{NEWCOMERS}");
+        return Ok(last);
+    }
     if is_new {
         let order = Order::GiveUpRegion(region.to_owned());
         operator.until_agreed(&order).await?;
@@ -104,6 +112,12 @@ async fn order(operator: &mut Operator<'_>, region: &str) -> Result<LostRegion> 
         );
         sleep(LOOK_INTERVAL).await;
     }
+}
+
+/// Whether these servers all run now. One that has just stopped still counts as present for a while.
+async fn all_answer(operator: &Operator<'_>, servers: &[ServerId]) -> bool {
+    let answers = operator.ask_present_members(&OperatorCall::Inquiry(Inquiry::Cut(Vec::new()))).await;
+    servers.iter().all(|server| answers.contains_key(server))
 }
 
 async fn read(operator: &mut Operator<'_>) -> Result<LostRegion> {
