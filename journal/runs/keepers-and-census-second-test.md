@@ -33,3 +33,5 @@ A model that wrote neither change tested both on real processes, and ran each fa
 ## A seed that left pending sales waiting
 
 In the simulator's seed 21000000014, two removed servers were switched off and never shut out. Every census then failed for that reason, so two pending sales waited, as the limits say. The simulated operator now shuts such servers out once rest is 45 s overdue, within the same deadline as before. Seed 3000000016 was reported with it, but passed after ridge-3's fix, and was not traced.
+
+Seed 1000000050 met the same limit in its famine: the till's own census said that servers 3 and 4 were removed and not shut out. The operator now takes that step before a famine too, whose limit is unchanged.

@@ -139,6 +139,7 @@ fn live(world: &mut World) -> Verdict {
     }
     require_stocked(world)?;
     if world.plan.famine.is_some() {
+        allow_censuses(world)?;
         famine(world)?;
         heal(world)?;
     }
@@ -232,6 +233,15 @@ fn standoff(world: &mut World) -> Verdict {
     require_spreading(world, survivors, &homes)
 }
 
+/// Nothing is sold out, and no pending sale is declined, while two removed servers may have a refund.
+fn allow_censuses(world: &mut World) -> Verdict {
+    if world.shut_out_scrapped_servers().is_some() {
+        stranding::insist(world, World::shut_out_scrapped_servers)?;
+        come_to_rest(world)?;
+    }
+    Ok(())
+}
+
 /// Nobody is quicker than anyone else, so no timeout may keep a device from a receipt, or a sale from its answer.
 fn famine(world: &mut World) -> Verdict {
     tracing::warn!("famine");
@@ -311,10 +321,7 @@ fn close(world: &mut World) -> Verdict {
 
 pub(crate) fn sell_off(world: &mut World) -> Verdict {
     tracing::warn!("selling off");
-    if world.shut_out_scrapped_servers().is_some() {
-        stranding::insist(world, World::shut_out_scrapped_servers)?;
-        come_to_rest(world)?;
-    }
+    allow_censuses(world)?;
     let disputes = world.oracle.sales.disputes();
     let scopes = rows_of_scopes(world)?;
     for (index, stock) in world.plan.stock.clone().iter().enumerate() {
