@@ -168,7 +168,7 @@ async fn reopen(directory: &Path) -> Device {
 }
 
 #[tokio::test]
-async fn tables_go_on_after_a_restart_and_only_what_they_lack_is_derived() -> Result<(), Error> {
+async fn tables_go_on_after_a_close_and_are_built_again_after_a_kill() -> Result<(), Error> {
     static COUNTED: Counted = Counted(AtomicUsize::new(0));
     let (cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
     let options = Options::new(directory.path()).token(cluster.token("till", "north", "member"));
@@ -190,14 +190,14 @@ async fn tables_go_on_after_a_restart_and_only_what_they_lack_is_derived() -> Re
     device = reopen(directory.path()).await;
     assert_eq!(look(&device).await?, (0, 0));
 
-    // As after a kill, the tables are left behind the device's own files.
+    // As after a kill, the tables are left with no closing tag.
     put(&device, [("jobs/1".into(), 10)]).await?;
     put(&device, [("jobs/2".into(), 10), ("other/1".into(), 10)]).await?;
     drop(device);
     device = reopen(directory.path()).await;
     device.provide_recipe("counted", &COUNTED);
     put(&device, [("jobs/3".into(), 10)]).await?;
-    // The last run may have derived its two, and not have committed them.
-    assert!(matches!(look(&device).await?, (3, 3..=5)));
+    // The last run may have derived its two, and this one may have begun before the third.
+    assert!(matches!(look(&device).await?, (3, 500..=503)));
     Ok(())
 }
