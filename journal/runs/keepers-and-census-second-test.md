@@ -35,3 +35,5 @@ A model that wrote neither change tested both on real processes, and ran each fa
 In the simulator's seed 21000000014, two removed servers were switched off and never shut out. Every census then failed for that reason, so two pending sales waited, as the limits say. The simulated operator now shuts such servers out once rest is 45 s overdue, within the same deadline as before. Seed 3000000016 was reported with it, but passed after ridge-3's fix, and was not traced.
 
 Seed 1000000050 met the same limit in its famine: the till's own census said that servers 3 and 4 were removed and not shut out. The operator now takes that step before a famine too, whose limit is unchanged.
+
+In seeds 16000000027 and 17000000009 no backup was whole, for the same reason. The simulated backup had never counted removed servers, as the command did. It now asks the server's census, so its operator shuts those servers out first.

@@ -108,6 +108,10 @@ pub(crate) fn lose_nothing(world: &mut World) -> Verdict {
 }
 
 fn wait_for_backup(world: &mut World) -> Verdict {
+    // As the command advises, since two removed servers may have a receipt.
+    if world.backup.is_none() {
+        crate::stranding::insist(world, World::shut_out_scrapped_servers)?;
+    }
     wait(world, RECOVERY_TIME_MAX, |world| world.backup.is_none().then(|| "no backup is ever whole".into()))
 }
 
