@@ -66,8 +66,10 @@
 - [K98: an app cannot be rolled back (open)](K98-no-way-back-for-an-app.md)
 - [No audit ran a restore with default flags](K99-no-audit-of-a-plain-restore.md)
 - [K122: a till whose disk takes no change sells rights that it gave up (not fixed)](K122-disk-that-takes-no-change.md)
+- [N6: a refund changed a day that was cashed up](N6-refund-changes-a-past-day.md)
 - [N21: the warehouse's takings kept some of what a restore lost, and it deleted the rest](N21-what-a-restore-lost.md)
 - [W10: an imported pass was paid for, and had no code](W10-pass-with-no-code.md)
+- [W12: an item that `create_item` made was oversold as unlimited](W12-unlisted-item-oversold.md)
 - [A server that was shut out went on countersigning](a-shut-out-countersigner.md)
 - [again4-1: the gateway's record of changes was readable by other users](again4-1-feed-open-to-others.md)
 - [again-1: a closure that returned its edits unmade committed half a group](again-1-lazy-edits.md)
@@ -91,6 +93,7 @@
 - [badge-1: one token made two devices after a give-up](badge-1-token-used-in-a-lost-region.md)
 - [badge-2: a desk that knew of its revocation confirmed a transfer](badge-2-revoked-desk-changes-sales.md)
 - [badge-3: an expired till that had delivered "has not called"](badge-3-expired-till-in-a-roll-call.md)
+- [badge-4: a till expired while it got receipts from its far host](badge-4-expiry-at-a-far-host.md)
 - [basket-1: a prepared till got nothing, for good, beside one whose demand had passed](basket-1-lapsed-demand-keeps-its-share.md)
 - [blind-1: a basket with more lines than its role's rate of claims was never sold](blind-1-basket-above-the-rate.md)
 - [blind-2: pending sales at a role's limit could keep each other pending for ever](blind-2-pending-sales-at-the-limit.md)
@@ -99,6 +102,7 @@
 - [booth-1: revoking a lost gateway turned away web customers](booth-1-revoked-gateways-codes.md)
 - [booth-2: `warehouse --once` succeeded with 3 of 60 sales](booth-2-once-before-catching-up.md)
 - [booth-3: `/readyz` was 200 while a gateway was shown nothing](booth-3-ready-in-a-recovery.md)
+- [booth-4: a seat that was just cancelled was `none_now` to the same till](booth-4-seat-just-cancelled.md)
 - [booth-5: `watch_audit` never told of a correction](booth-5-audit-misses-a-correction.md)
 - [booth-6: `--days` with `--follow order/` streamed half sales](booth-6-half-sales.md)
 - [booth-7: `"places":null` refunded the whole order](booth-7-null-places.md)
@@ -142,6 +146,7 @@
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
 - [class-1: a pending sale was declined as sold out during a roll call](class-1-declined-during-a-roll-call.md)
 - [class-2: `remove-server` lets go of the only copy outside a silent region](class-2-removal-of-the-only-far-copy.md)
+- [class-3: a gate at its far host never heard of a revocation](class-3-no-revocations-at-a-far-host.md)
 - [class-4: a backup passed for whole during a recovery](class-4-whole-backup-during-a-recovery.md)
 - [clients-1: a retried change to the catalog undid a later one](clients-1-catalog-retry-acts-twice.md)
 - [clients-3 and operator-13: an archived sale is `ended`](clients-3-archived-sale-is-ended.md)
@@ -266,6 +271,7 @@
 - [drawer-6: a pending pass that said `admits` got no days](drawer-6-pending-pass-without-days.md)
 - [drawer-7: a restored till sold a retry again if its customer had changed](drawer-7-retry-with-a-changed-customer.md)
 - [dumped-step: after a dump, a lost sale could outlast a reset](dumped-step-lost-sale-outlasts-a-reset.md)
+- [empty-frames: callers with no certificate kept a server's cores busy](empty-frames-at-the-web-port.md)
 - [encore-1: a gateway's key added stock twice after two restores](encore-1-key-adds-twice.md)
 - [encore-2: a failed move let a revoked desk's reprints admit](encore-2-failed-move-keeps-reprints.md)
 - [encore-3: with two servers dead nobody heard "sold out", and a till sold a stocked item as unlimited](encore-3-probe-gets-no-answer.md)
@@ -292,7 +298,10 @@
 - [far-5: a site that had just left a region was left out of its roll call](far-5-site-that-had-just-left.md)
 - [far-6: a reinstated till was left out of a roll call](far-6-reinstated-till.md)
 - [far-7: a former far host drops its copy before the next has any](far-7-former-far-host-drops-its-copy.md)
+- [far-8: a till never learnt that its far host had changed](far-8-former-far-host.md)
 - [far-9: a backup and an export passed for whole during a roll call](far-9-whole-backup-during-a-roll-call.md)
+- [far-10: each silence of a region doubled the wait for a far receipt](far-10-doubled-wait-for-a-far-receipt.md)
+- [far-11: a running gateway was listed as absent](far-11-gateway-said-not-to-have-called.md)
 - [far-12: a new server under a lost region's name blocked the flag](far-12-new-server-blocks-the-flag.md)
 - [fetch-1: a slow `fetch` lacked rows that a later one had shown](fetch-1-overtaken-fetch.md)
 - [field-5, field-6: `erase` succeeded and left somebody, and a search missed other keyboards](field-5-erase-left-whom-a-search-finds.md)
@@ -314,7 +323,9 @@
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
 - [forcing-3: a partition raised the alarm of a lost decision](forcing-3-takeover-alarm.md)
 - [forcing-4: a server took a vouch for its emptied disk](forcing-4-emptied-disk-vouched-for.md)
+- [ford-2: `import` was refused as expired after a give-up](ford-2-commands-refused-after-a-give-up.md)
 - [ford-3: `import` took `SFr.` and `VAT` for other currencies](ford-3-formats-taken-for-other-currencies.md)
+- [ford-4: a finished give-up failed when it was repeated](ford-4-finished-give-up-taken-for-a-new-one.md)
 - [foreign-1: a request that was made on waking could wait for as long as the device had slept](foreign-1-request-after-a-sleep.md)
 - [foreign-2: the gateway gave up on a page that was arriving](foreign-2-gateway-gives-up-a-page.md)
 - [foreign-3: an operator's command failed on a thin link](foreign-3-operator-on-a-thin-link.md)
@@ -483,11 +494,14 @@
 - [model-2: other users could read a server's small files](model-2-small-files-of-a-server.md)
 - [money-1: a revoked gateway paid a refund again, with a 200](money-1-revoked-gateway-pays-again.md)
 - [money-2: a gateway and a copy of its folder both owned every key](money-2-copy-of-a-gateway.md)
+- [money-3: upgrades added pounds to euros](money-3-upgrades-in-two-currencies.md)
 - [money-4, field-21: `import` read a price before it knew its currency](money-4-decimals-of-another-currency.md)
 - [money-5: the warehouse missed a followed day's refunds](money-5-refund-of-an-unfollowed-day.md)
+- [money-6: the table `payments` called an upgrade a refund](money-6-upgrade-called-a-refund.md)
 - [money-7, N3, W13 and W26: apps of format 35 added up money that they could not read](money-7-apps-of-format-35.md)
 - [money-8: a gateway denied a sale that another had confirmed](money-8-short-name-at-another-gateway.md)
 - [money-9: the warehouse sent every customer and note to PostgreSQL](money-9-customers-in-postgresqls-log.md)
+- [money-10: a restored till's void kept a tip](money-10-void-keeps-a-tip.md)
 - [money-11: an answered key got a 422 after a restart without `--write`](money-11-answered-key-rejected.md)
 - [moved-1: a new seat that came back after a lost seat's sale had arrived was sold twice](moved-1-doubted-seat-back-on-sale.md)
 - [moved-2: stand-ins brought any number of dear groups out of quarantine in one turn](moved-2-stand-ins-for-dear-groups.md)
@@ -562,6 +576,7 @@
 - [outside-16: `backup` replaced a named pipe](outside-16-backup-replaces-a-pipe.md)
 - [outside-17: the package made no user where its group existed](outside-17-no-user.md)
 - [outside-18: gates did not meet on a network with only IPv6](outside-18-gates-on-ipv6.md)
+- [N5: takings missed an earlier sale](overtaken-sale-takings.md)
 - [pager-1: a reinstated till sold a released seat, if its host was behind](pager-1-reinstated-at-a-lagging-host.md)
 - [pager-2: a recovery ended by itself, and `release-frozen` resold a revoked till's sale](pager-2-revoked-holder-excused.md)
 - [pager-3: a force by a server that was behind gave an item two keepers](pager-3-force-ignores-batches-in-reach.md)
@@ -667,6 +682,9 @@
 - [retake-4: when a missed cut turned up, grants went on before the leader had it](retake-4-missed-cut-and-a-lagging-leader.md)
 - [retake-5: a lost device of 0.2.0 hid another lost till](retake-5-old-device-hides-a-lost-till.md)
 - [retake-6: a seam that was forced on the smaller side said "sold out" of what the old voters restocked](retake-6-forced-side-says-sold-out.md)
+- [ridge-1: a site whose three hosts were dead could not be moved, even after a force](ridge-1-forced-site-stayed-on-dead-hosts.md)
+- [ridge-2: one stuck host kept a returning site apart for good](ridge-2-stuck-host-kept-its-turn.md)
+- [ridge-3: a refunded unit was sold out while its seam was behind a backlog](ridge-3-refund-behind-its-seams-backlog.md)
 - [rings-1: a ring that was lost together with the note dropped saved edits in silence](rings-1-ring-lost-with-the-note.md)
 - [roll-1: a wiped till answered the roll for its former self](roll-1-wiped-till-answers-the-roll.md)
 - [roll-2: a resale that came back before its refund counted as a double spend](roll-2-resale-counted-as-a-double-spend.md)
@@ -835,6 +853,8 @@
 - [shop-1: "sold out" although a silent host and one other server had the refund](shop-1-sold-out-beside-a-silent-pair.md)
 - [shop-2: a "whole" backup had a parked refund without its sale](shop-2-copies-during-a-roll-call.md)
 - [shop-3: a site's takings left out received payments, and said nothing](shop-3-takings-left-payments-out.md)
+- [shop-5: a gateway took over a minute to find its new hosts](shop-5-gateway-slow-to-follow.md)
+- [shop-6: after a force, a late right reaches a till whose shift has ended](shop-6-late-right-after-a-force.md)
 - [shown-1: with its note damaged too, a device dropped its last saved edit in silence](shown-1-lost-note.md)
 - [shown-2: a salvage stored a stand-in for every group that the run had ever made](shown-2-stand-ins-unbounded.md)
 - [shown-3: the scrub passed over rot under a cached block](shown-3-scrub-and-cache.md)
@@ -1008,6 +1028,7 @@
 - [units-3: "seat taken" for as long as a site's uplink was behind](units-3-seat-taken-behind-a-backlog.md)
 - [units-4: a gateway never offered some refused seats again](units-4-seats-never-offered-again.md)
 - [units-5: a restore froze units that it had just withdrawn](units-5-frozen-and-withdrawn.md)
+- [units-6: with a stock scope, a catalog that had kept up with a delivery was refused](units-6-catalog-after-a-delivery.md)
 - [unread-1: a seam log grew without bound while some of its batches waited for an absent member](unread-1-seam-log-pinned.md)
 - [unread-2: a lost pull was not repeated until a scope's copy had ended (partly fixed)](unread-2-lost-pull-amid-a-copy.md)
 - [unread-3: a garbled tail made a latecomer count as a lost disk](unread-3-garbled-tail-erases-the-starts.md)
@@ -1059,6 +1080,7 @@
 - [webshop-10: a pipelined `erase` took effect after later requests](webshop-10-erase-out-of-order.md)
 - [webshop-11: a pipelined `confirm` answered for a later sale](webshop-11-confirm-answers-for-a-later-sale.md)
 - [webshop-12: a slow reader got `received` before `settled`](webshop-12-receipt-before-settled.md)
+- [Under a tight limit on units, a backlog of pending sales hardly moved](withheld-refusals-kept-their-room.md)
 - [writeoff-1: a server that restarted after a large removal took its own rows for damaged](writeoff-1-stale-digest.md)
 - [writeoff-2: a right that was surely made up was written off, and then took any number of uses](writeoff-2-made-up-right-written-off.md)
 - [writeoff-3: after a restore, a right that had been written off could grow again, and block an outbox for good](writeoff-3-written-off-once.md)

@@ -77,12 +77,14 @@
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [Transactions from Python and Kotlin](foreign-closures.md)
 - [One name for two groups](forged-dots.md)
+- [One new format for 0.5.0](format-37.md)
 - [One format number, and golden files that guard it](formats.md)
 - [Gates that hear each other](gates-that-hear-each-other.md)
 - [A gateway that adds no promises of its own](gateway.md)
 - [Generations of a server's keys](generations-of-keys.md)
 - [Giving a region up: freeze its stock, and hold only the tills that saw its end](giving-a-region-up.md)
 - [The grant policy](grant-policy.md)
+- [How much of a topology a device believes](how-much-of-a-topology-to-believe.md)
 - [Idempotent changes of stock](idempotent-stock.md)
 - [Identity: who may connect, and as whom](identity.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)

@@ -50,6 +50,7 @@
 - [The first run at full size](full-size.md)
 - [Fuzzing before 0.1.0](fuzzing-before-0.1.0.md)
 - [Half-way through the redesigns, nothing was faster](half-way-figures.md)
+- [A second test of the keepers and the census](keepers-and-census-second-test.md)
 - [What the first full-size runs showed](lab-first-runs.md)
 - [Whole workloads on one real disk](one-real-disk.md)
 - [The bugs that were open at 0.1.0](open-at-0.1.0.md)
