@@ -404,7 +404,7 @@ pub(super) const GUARDS: &[Guard] = &[
 
     // == Seams ==
     // A starting voter learns from all the others whatever it could have promised, and does not trust its own disk.
-    Guard::seeds("voter-trusts-its-disk", General, &[NoOversell, NoLeak, Convergence]),
+    Guard::scene("voter-trusts-its-disk", voters::a_voter_that_has_restarted_makes_no_quorum_beside_a_silent_one, &[NoOversell]),
     // A voter has rejoined only once what it has learnt is synced.
     Guard::scene("rejoined-before-sync", disks::a_voter_is_repaired_only_once_what_it_has_learnt_is_on_its_disk, &[Progress]),
     // A voter syncs an empty memory before it helps to found an epoch.
@@ -638,7 +638,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.
     Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
     // A forced seam looks for an overruled version of an item before it uses the copy that it has kept.
-    Guard::seeds("kept-item-hides-overruled-version", Ousting, &[NoOversell]),
+    Guard::scene("kept-item-hides-overruled-version", books::a_forced_leader_lends_nothing_that_it_has_learnt_its_old_voters_sold, &[NoOversell]),
     // A forced seam writes all of an item's pages when it first writes the item.
     Guard::scene("forced-seam-lacks-pages", books::a_finely_split_item_stays_whole_when_its_seam_is_forced, &[NoLeak]),
     // A forced keeper asks the holder's home about a loan that one of its epochs may have emptied.

@@ -423,6 +423,17 @@ pub(crate) fn a_founder_that_has_restarted_waits_for_all_the_others() -> Verdict
     Rule::NoOversell.require(!is_led, || "a voter that has forgotten its promises makes a quorum".into())
 }
 
+/// Its disk may be an old copy, which lacks what it decided together with the silent voter.
+#[cfg_attr(test, test)]
+pub(crate) fn a_voter_that_has_restarted_makes_no_quorum_beside_a_silent_one() -> Verdict {
+    let mut world = site_with_stock(0)?;
+    world.cut_server_power(THIRD, FOR_GOOD);
+    world.stop_server(SECOND, Duration::ZERO);
+    world.run_for(ms(20_000))?;
+    let is_led = show(&mut world, FIRST).leader(scope("north")).is_some();
+    Rule::NoOversell.require(!is_led, || "a voter that may have forgotten a grant makes a quorum".into())
+}
+
 /// One voter of the next epoch is dead, and another has restarted before it could promise anything there.
 #[cfg_attr(test, test)]
 pub(crate) fn a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for() -> Verdict {
