@@ -1,4 +1,4 @@
-"""N15 of KNOWN.md, on real processes."""
+"""A force, after the lanes are lost and every seam log has rotted."""
 
 import shutil
 import time

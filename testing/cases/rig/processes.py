@@ -12,7 +12,8 @@ NEW = os.environ["SEAMLINE"]
 OLD = os.environ["SEAMLINE_OLD"]  # Release 0.1.0.
 V34 = os.environ["SEAMLINE_34"]  # Release 0.2.0.
 V35 = os.environ["SEAMLINE_35"]  # The last build that served those two, and that had `restore --go-back`.
-V36 = os.environ["SEAMLINE_36"]  # Release 0.4.0.
+# Release 0.4.0.
+V36 = os.environ.get("SEAMLINE_36") or subprocess.check_output([CLONE / "scripts/build-old-release", "36"], text=True).strip()
 # What the running case must undo at its end.
 CLEANUP = contextlib.ExitStack()
 
