@@ -41,7 +41,7 @@ def receipt_time_s(cluster: Cluster, till: Device, id: int) -> float:
     return taken_s
 
 
-@mark.fixed("far-10")
+@mark.bug("far-10", race=True)
 def test_a_till_gets_prompt_receipts_each_time_that_its_region_falls_silent() -> None:
     cluster, till = three_regions(is_proxied=False)
     times_s = [round(receipt_time_s(cluster, till, id), 1) for id in range(1 if CONTROL else 6)]
