@@ -9,3 +9,5 @@
 **Fix.** A host notes an expired or unproven device as barred. The command lists it so, and says to `reinstate` it.
 
 **Test.** The case `badge-3`.
+
+**Still open.** In one run of four on a busy machine, the command still said that the till had not called. That is untraced. The case is unchanged, and is marked as an open bug that may pass.

@@ -63,6 +63,7 @@
 - [Starved gates, and founders that stutter](starved-gates-and-stuttering-founders.md)
 - [Tests that changed with the removals](tests-that-changed-with-the-removals.md)
 - [The final build, against format 35, Turso and PouchDB](the-final-build-and-its-peers.md)
+- [The first check of 0.5.0](the-first-check-of-0.5.0.md)
 - [The last check of 0.4.0](the-last-check-of-0.4.0.md)
 - [A check of every promise at 149ab285](the-last-check.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)

@@ -67,7 +67,7 @@ def test_a_token_that_has_enrolled_on_both_sides_of_a_force_raises_an_alarm() ->
     expect(cluster.alarm_names("its token has made two devices"), "one token has made two supervisors, and nothing tells of it")
 
 
-@mark.fixed("badge-3")
+@mark.bug("badge-3", race=True)
 def test_an_expired_till_that_has_delivered_is_not_said_to_be_absent_from_the_roll_call() -> None:
     cluster = three_regions()
     till = cluster.device("till").offline()

@@ -78,6 +78,7 @@ def test_a_region_is_given_up_again_when_its_new_server_has_just_died() -> None:
     cluster.add(10)
     until(lambda: cluster.serves(10))
     cluster.kill(10)
-    said = until(lambda: (outcome := within(100, cluster, *GIVE_UP)).worked and outcome.said, 1)
+    # If it died before it had said what it hosts, the roll has the revoked office too.
+    said = until(lambda: (outcome := within(100, cluster, *GIVE_UP, "--accept-selling-twice")).worked and outcome.said, 1)
     expect("stay members" not in said, said)
     assert cluster.address(10) not in (cluster.folder / "cluster.toml").read_text()

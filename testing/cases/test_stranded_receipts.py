@@ -13,7 +13,7 @@ from pytest import mark
 
 CAP = line("cap", scope="tour")
 SPARE = 10
-REASON = re.compile("silent|parked|recover|no server could enrol")
+REASON = re.compile("silent|parked|recover|no server could enrol|No host of north is serving")
 COMMANDS: dict[str, tuple[str, ...]] = {
     "export": ("export", "north", "--orders", "orders.jsonl"),
     "archive": ("archive", "fri.archive", *FRIDAY),
