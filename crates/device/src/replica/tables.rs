@@ -195,11 +195,18 @@ impl<S: Storage> Replica<S> {
             let provided = provided_for(source, provided);
             let view = self.view.read_shown(&self.io);
             let step = derive(source, provided).map(|derive| follower.step(&view, derive)).transpose()?;
+            if let Some(Step::Add(units)) = &step {
+                self.view.note_rows_built(units.iter().map(|(_, rows)| rows.len()).sum());
+            }
             work = step.map(|step| Work { source: source.clone(), provided, step });
             *changes += 1;
             *changed_at = *changes;
         }
-        Ok((work, self.next_source().is_none().then(|| self.label()).transpose()?))
+        if self.next_source().is_some() {
+            return Ok((work, None));
+        }
+        self.view.note_tables_caught_up();
+        Ok((work, Some(self.label()?)))
     }
 
     pub(crate) fn note_tables_filed(&mut self, label: Option<Label>) {

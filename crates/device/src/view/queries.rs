@@ -4,6 +4,9 @@
 //! slow consumer gets fewer, larger deliveries and costs a bounded amount of memory. They are read a few at
 //! a time, with commits and cuts running in between and making more keys stale. A delivery is handed over
 //! at the first instant when none is, so it is exactly the view of that instant: never half a group.
+//!
+//! A consumer that is too far behind starts over. That takes longer the more rows there are, and keys go stale meanwhile.
+//! So each row that it reads in starting over lets it be one more key behind, until it has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -15,8 +18,10 @@ use seamline_core::{Row, Scope, Shape, codec};
 use super::{Entry, Place, Shapes, View};
 use crate::Error;
 
-/// With more stale keys than this, a query forgets them and delivers all its rows again.
+/// With more stale keys than this and its slack, a query forgets them and delivers all its rows again.
 const STALE_KEYS_MAX: usize = 50_000;
+/// A consumer whose delivery is no larger than this has caught up.
+const CAUGHT_UP_ROWS_MAX: usize = STALE_KEYS_MAX / 4;
 const STEP_ROWS: usize = 512;
 const PART_ROWS_MIN: usize = 4096;
 /// A query keeps a step's worth of rows up to this size as a cut brought them, and need not read those back.
@@ -55,6 +60,8 @@ pub(super) struct Queries {
     news: BTreeSet<QueryId>,
     /// For each shape with a catch-up under way, the keys that it will change, if all are known.
     staged: BTreeMap<ShapeId, BTreeSet<String>>,
+    /// The slack of every passive query. Their tables share one writer, so all wait while one is built.
+    tables_slack: usize,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +72,10 @@ struct Query {
     /// During a reset, the shapes still to be scanned, each with the last key that was.
     unscanned: Vec<(Shape, Option<String>)>,
     gathered: BTreeMap<Place, Row>,
+    /// How many rows its last reset has read, or none once it has caught up.
+    slack: usize,
+    /// How many rows it has read for the delivery under way.
+    rows_read: usize,
     /// Whether it is a declared table's. Nobody is waiting for its changes, so they hasten no sync.
     is_passive: bool,
 }
@@ -96,6 +107,15 @@ impl Queries {
         (!mem::take(&mut query.reset)).then_some(stale)
     }
 
+    /// Notes that a table's build has read so many rows.
+    pub fn note_rows_built(&mut self, rows: usize) {
+        self.tables_slack = self.tables_slack.saturating_add(rows);
+    }
+
+    pub fn note_tables_caught_up(&mut self) {
+        self.tables_slack = 0;
+    }
+
     pub fn remove(&mut self, id: QueryId) {
         self.queries.remove(&id);
     }
@@ -120,7 +140,8 @@ impl Queries {
             } else {
                 query.stale.insert((scope, key.to_owned()));
             }
-            if query.stale.len() > STALE_KEYS_MAX {
+            let slack = if query.is_passive { self.tables_slack } else { query.slack };
+            if query.stale.len().saturating_sub(slack) > STALE_KEYS_MAX {
                 query.start_over();
             }
             self.news.insert(*id);
@@ -206,16 +227,22 @@ impl Query {
         if let Some((shape, after)) = self.unscanned.last_mut() {
             let entries;
             (entries, *after) = view.page(shape.scope, &shape.prefix, after.as_deref(), STEP_ROWS)?;
+            self.slack += entries.len();
+            self.rows_read += entries.len();
             self.gathered.extend(entries.into_iter().map(|entry| ((entry.scope, entry.key), entry.row)));
             self.unscanned.pop_if(|(_, after)| after.is_none());
         }
         for _ in 0..STEP_ROWS {
             let Some((scope, key)) = self.stale.first() else { break };
             let row = view.row(*scope, key)?;
+            self.rows_read += 1;
             self.gathered.extend(self.stale.pop_first().map(|place| (place, row)));
         }
         if !self.unscanned.is_empty() || !self.stale.is_empty() {
             return Ok(QueryStep::Gathering);
+        }
+        if mem::take(&mut self.rows_read) <= CAUGHT_UP_ROWS_MAX {
+            self.slack = 0;
         }
         if !self.reset && self.gathered.is_empty() {
             return Ok(QueryStep::Idle);
@@ -224,5 +251,27 @@ impl Query {
         let rows = mem::take(&mut self.gathered).into_iter().filter(|(_, row)| !(reset && row.is_empty()));
         let entries = rows.map(|((scope, key), row)| Entry { scope, key, row }).collect();
         Ok(QueryStep::Ready(Changes { reset, entries }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether each of two tables can go on without a build, once so many keys have changed under both.
+    fn go_on(queries: &mut Queries, tables: [QueryId; 2], keys: usize) -> [bool; 2] {
+        (0..keys).for_each(|key| queries.row_changed("north".parse().unwrap(), &key.to_string(), None));
+        tables.map(|table| queries.take_stale(table).is_some_and(|stale| stale.len() == keys))
+    }
+
+    #[test]
+    fn no_table_starts_over_for_the_changes_that_come_while_one_is_built() {
+        let mut queries = Queries::default();
+        let tables = [(); 2].map(|()| queries.add_passive(vec![Shape::new("north".parse().unwrap(), "")]));
+        assert_eq!(go_on(&mut queries, tables, 0), [false; 2]);
+        queries.note_rows_built(20_000);
+        assert_eq!(go_on(&mut queries, tables, STALE_KEYS_MAX + 20_000), [true; 2]);
+        queries.note_tables_caught_up();
+        assert_eq!(go_on(&mut queries, tables, STALE_KEYS_MAX + 1), [false; 2]);
     }
 }

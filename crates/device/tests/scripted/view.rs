@@ -243,3 +243,29 @@ fn a_delivery_that_takes_many_steps_has_whole_groups() {
     assert!(reset);
     assert_eq!(keys, (1001..2999).map(|key| key.to_string()).collect::<Vec<_>>());
 }
+
+#[test]
+fn a_large_query_does_not_start_over_for_what_changes_while_its_reset_is_taken_in() {
+    fn change(bench: &mut Bench, rows: usize, value: &'static str) {
+        for first in (0..rows).step_by(1000) {
+            let rows = (first..first + 1000).map(|key| register(&format!("{key:06}"), value));
+            bench.cut(&[], vec![(FIRST_SHAPE, rows.collect())]);
+        }
+    }
+    let mut bench = Bench::online();
+    change(&mut bench, 60_000, "first");
+    let query = bench.replica.add_query(vec![Shape::new(home(), "")]);
+    let mut delivery_after = |rows, value| {
+        change(&mut bench, rows, value);
+        next_delivery(&mut bench, query).map(|(reset, keys)| (reset, keys.len()))
+    };
+    assert_eq!(delivery_after(0, ""), Some((true, 60_000)));
+    assert_eq!(delivery_after(58_000, "second"), Some((false, 58_000)));
+    assert_eq!(delivery_after(55_000, "third"), Some((false, 55_000)));
+    assert_eq!(delivery_after(1000, "fourth"), Some((false, 1000)));
+    assert_eq!(
+        delivery_after(55_000, "fifth"),
+        Some((true, 60_000)),
+        "it had caught up, so the bound is back"
+    );
+}
