@@ -3,10 +3,10 @@
 use seamline_cluster::{ClusterMap, Current, SessionId};
 use seamline_core::limits::MERGE_USED_RUNS_MAX;
 use seamline_core::protocol::Upload;
-use seamline_core::rights::{ClaimId, Grant, Right};
+use seamline_core::rights::{ClaimId, Grant, Right, Seal, SealedRight, SealedRoot};
 use seamline_core::{
-    Dot, Edit, Group, HolderId, Identity, LaneId, LifeId, Moment, Op, Permissions, Position, RunId, ServerId,
-    Units, WriterId, codec,
+    Dot, Edit, Group, HolderId, Identity, Issuer, LaneId, LifeId, Moment, Op, Permissions, Position, RunId,
+    ServerId, Units, WriterId, codec,
 };
 use seamline_log::ParcelNumber;
 use seamline_store::storage::Database;
@@ -122,6 +122,32 @@ fn stand_ins_bring_uses_of_made_up_rights_out_of_quarantine_no_faster_than_they_
         uploaded < GROUPS as usize && (1..=uploaded).contains(&brought),
         "{brought} in one turn, not {uploaded}"
     );
+}
+
+/// A web shop has a right for each named seat that it has sold.
+#[test]
+fn sales_on_lost_rights_that_have_seals_are_not_held_back_as_those_on_made_up_ones_are() {
+    const SALES: u64 = 100;
+    let (home, run, session) = (Home::new(), RunId(1), SessionId(1));
+    let current = Current::new(Moment::default(), LANE.server, &home.cluster_map, &home.state);
+    let mut entitlement = Entitlement::new(&home.till, Default::default(), &current).unwrap().unwrap();
+    let (writer, mut uploads) = (WriterId::of_run(home.till.device, run), Uploads::new(Clerk::new(LANE)));
+    let late_runs = 1;
+    uploads.open(session, &[writer], late_runs, None);
+    let issuer = Issuer { server: LANE.server, incarnation: current.topology.incarnation };
+    let seal = Seal { issuer, commission: Default::default(), root: SealedRoot::Signed(Default::default()) };
+    let lost_cut = Position { lane: LANE, number: 1000 };
+    let sealed_sale = |number| {
+        let sale = home.sale(number, Units::from(0..1));
+        let (key, units, seal) = (sale.key.clone(), Units::from(0..1), Some(seal.clone()));
+        let right = SealedRight { key, units, seats: Vec::new(), cut: lost_cut, path: Vec::new(), seal };
+        vec![sale, right.edit(home.till.home)]
+    };
+    let upload = Upload { run, first: 1, groups: (1..=SALES).map(sealed_sale).collect() };
+    let (device, outbox) = ((&home.till, &mut entitlement), &mut Outbox::default());
+    assert!(uploads.admit(session, device, upload, Default::default(), &current, outbox).is_ok());
+    let taken = uploads.take(usize::MAX).into_iter().filter(|group| group.dot.writer == writer);
+    assert_eq!(taken.count(), SALES as usize, "one turn takes too few");
 }
 
 #[test]

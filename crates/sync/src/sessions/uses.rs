@@ -26,6 +26,7 @@ use crate::outbox::Outbox;
 /// A run of units in a right costs as much to merge as reading this many bytes.
 const RUN_BYTES: usize = 12;
 /// What the first use of a right that is not here counts as. It makes a loan for good, and no rate of claims has held it back.
+/// One whose seal shows that it was [lost](Absence::Lost) was claimed at that rate, and is not charged this.
 const UNKNOWN_RIGHT_BYTES: usize = 128 << 10;
 
 /// One session's uses of rights that no cut has yet.
@@ -128,7 +129,7 @@ impl Uses {
                     Err(trouble) => return Err(trouble),
                 };
             }
-            self.note_coming((edit, units), row, &mut rewritten, current)?;
+            self.note_coming((edit, units), (row, absent.get(key)), &mut rewritten, current)?;
         }
         Ok(Checked::Passed(absent))
     }
@@ -147,11 +148,11 @@ impl Uses {
     fn note_coming(
         &mut self,
         using @ (Edit { key, op, .. }, units): (&Edit, &Units),
-        row: Row,
+        (row, absence): (Row, Option<&Absence>),
         rewritten: &mut Rewrite,
         current: &Current,
     ) -> Result<(), Trouble> {
-        if row.value().is_none() && row.usage.is_none() {
+        if row.value().is_none() && row.usage.is_none() && absence != Some(&Absence::Lost) {
             current.state.meter.count(0, UNKNOWN_RIGHT_BYTES);
         }
         let earlier_runs = rewritten.runs;
@@ -254,7 +255,7 @@ impl Uses {
             check.read += usage.runs();
         } else {
             self.is_overscattered |= check.known.add(key, allowed_runs, usage, units).is_err();
-            self.note_coming(using, row, &mut check.rewritten, current)?;
+            self.note_coming(using, (row, check.absent.get(key)), &mut check.rewritten, current)?;
         }
         Ok(Some(granted_runs))
     }
