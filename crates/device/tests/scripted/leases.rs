@@ -122,7 +122,30 @@ fn sold_counts_from_the_request_and_not_from_its_answer() {
     bench.wait_ms(1);
     assert_eq!([seat("A"), seat("B")].map(|need| bench.answer_to(need)), [None, Some(Refusal::NoneNow)]);
     bench.wait_ms(210);
+    assert_eq!(bench.answer_to(seat("A")), Some(Refusal::NoneNow));
+    bench.wait_ms(501);
+    assert_eq!(bench.answer_to(seat("B")), None, "the crowd has gone");
+}
+
+#[test]
+fn a_lease_that_comes_late_tells_a_crowd_none_now_until_it_is_two_seconds_old() {
+    let (mut bench, ask) = Bench::with_crowd();
+    bench.wait_ms(300);
+    bench.receive(ToDevice::Lease(Lease { id: ask.id, sold_for: SOLD_FOR, stock: stock(&[], &[]) }));
+    assert_eq!(bench.answer_to(any(1)), Some(Refusal::NoneNow));
+    assert_eq!(bench.asks().len(), 1, "it is renewed meanwhile");
+    for _ in 0..17 {
+        assert_eq!(bench.answer_to(seat("B")), Some(Refusal::NoneNow));
+        bench.idle_ms(100);
+    }
     assert_eq!(bench.answer_to(seat("B")), None);
+}
+
+#[test]
+fn a_short_sleep_ends_what_a_lease_says_is_sold() {
+    let mut bench = Bench::with_lease(stock(&[], &[]));
+    bench.replica.set_wall_clock(bench.now, bench.now.0 + Duration::from_secs(1));
+    assert_eq!(bench.answer_to(any(1)), Some(Refusal::NoneNow));
 }
 
 #[test]
@@ -138,7 +161,7 @@ fn a_lease_ends_with_its_routers_with_its_connection_and_after_a_sleep() {
             bench.closed.insert(bench.connection);
             bench.connect();
         },
-        |bench| bench.replica.set_wall_clock(bench.now, bench.now.0 + Duration::from_secs(1)),
+        |bench| bench.replica.set_wall_clock(bench.now, bench.now.0 + Duration::from_secs(3)),
     ];
     for end in endings {
         let mut bench = Bench::with_lease(stock(&[], &[]));

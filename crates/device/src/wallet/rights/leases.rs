@@ -22,6 +22,8 @@ const CROWD_GAP_MAX: Duration = Duration::from_millis(500);
 /// While it refuses customers, a device asks so often. Units that come back are missed for this long, and a round trip.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
 const AGE_MAX: Duration = Duration::from_millis(250);
+/// Until it is this old, a lease that has lapsed tells a crowd "none now". A slow server would otherwise get a claim from each.
+const LAPSED_AGE_MAX: Duration = Duration::from_secs(2);
 /// A request that has had no answer for so long is made anew.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// Each may have the largest seat map.
@@ -94,9 +96,11 @@ impl Leases {
         let terms = crowd.terms.as_ref()?;
         let age =
             if fail_point!("lease-outlasts-its-time") { Duration::ZERO } else { clocks.since(terms.ask.at) };
-        let want = (age < terms.lasts).then(lacking)??;
+        let has_lapsed = age >= terms.lasts;
+        let want = (!has_lapsed || (age < LAPSED_AGE_MAX && crowd.is_there(clocks.now))).then(lacking)??;
         let claimed = crowd.claimed.wrapping_sub(terms.ask.claimed);
         let refusal = match terms.availability.judge(&want, crowd.seating.as_ref()) {
+            Verdict::Refuse(refusal) if has_lapsed => refusal.is_shortage().then_some(Refusal::NoneNow)?,
             Verdict::Refuse(sold) if sold.is_sold() => (age < terms.sold_for).then_some(sold)?,
             Verdict::Refuse(refusal) => refusal.is_shortage().then_some(refusal)?,
             // One refunded seat must not send the whole crowd to the server.
@@ -214,7 +218,7 @@ impl Crowd {
     fn note_refusal(&mut self, now: Moment) {
         self.size = if self.has_gone(now) { 1 } else { self.size.saturating_add(1) };
         self.last_refused_at = now;
-        self.is_due |= self.size >= CROWD_MIN && self.may_ask_at() <= now;
+        self.is_due |= self.is_there(now) && self.may_ask_at() <= now;
     }
 
     /// Takes a claim's units out of those that count against the lease.
@@ -222,6 +226,10 @@ impl Crowd {
         if let Some(Terms { ask, .. }) = &mut self.terms {
             ask.claimed = ask.claimed.wrapping_add(units.min(self.claimed.wrapping_sub(ask.claimed)));
         }
+    }
+
+    fn is_there(&self, now: Moment) -> bool {
+        self.size >= CROWD_MIN && !self.has_gone(now)
     }
 
     fn has_gone(&self, now: Moment) -> bool {
