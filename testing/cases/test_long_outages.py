@@ -1,8 +1,5 @@
 """A region is down for long, and its tills are restarted meanwhile."""
 
-import threading
-import time
-
 from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, line, result, until
 from pytest import mark
 
@@ -11,7 +8,7 @@ SURVIVORS = range(4, 10)
 
 def three_regions() -> tuple[Cluster, Device]:
     cluster = Cluster(is_proxied=True, tour=[1, 4, 7], south=[4, 5, 6], west=[7, 8, 9], regions="aaabbbccc")
-    return cluster, cluster.device("till")
+    return cluster, cluster.device("till", "seller")
 
 
 def all_parked(till: Device) -> None:
@@ -27,44 +24,34 @@ def sell_in_runs(till: Device, count: int) -> None:
     all_parked(till)
 
 
-def longest_pause_of(device: Device, cluster: Cluster) -> float:
-    """Gives region a up, and returns the longest time for which the device could not sync meanwhile."""
-    pauses, is_over = [0.0], threading.Event()
-
-    def trade() -> None:
-        while not is_over.wait(0.2):
-            start = time.monotonic()
-            device.sell(len(pauses), BEER)
-            device.syncs()
-            pauses.append(time.monotonic() - start)
-
-    trader = threading.Thread(target=trade)
-    trader.start()
-    try:
-        until(lambda: cluster.command("cluster", "give-up-region", "a").worked)
-        time.sleep(2)
-    finally:
-        is_over.set()
-        trader.join()
-    return max(pauses)
-
-
-@mark.bug("strain-1", race=True)
+@mark.fixed("strain-1")
 def test_other_sites_pause_only_for_a_lost_regions_last_moments_although_its_till_has_restarted() -> None:
     cluster, till = three_regions()
-    south = cluster.device("till", "south", "south")
+    office = cluster.device("operator", "office").close()
     cluster.network.split({1, 2, 3, till.name}, SURVIVORS)
-    till.sell("last", BEER)
+    last = till.sell("last", BEER)["sale"]
     assert till.syncs()
     cluster.kill(1, 2, 3)
     cluster.network.split()
     until(lambda: "tour" in cluster.leaders(*SURVIVORS))
+    till.sell("parked", BEER, wait_ms=0)
+    all_parked(till)
     sell_in_runs(till, 200)
-    pause_s = longest_pause_of(south, cluster)
-    expect(pause_s < 15, f"the last moments had one sale, and another site was shown nothing for {pause_s:.0f} s")
+
+    def is_till_heard() -> bool:
+        said = cluster.command("cluster", "give-up-region", "a").said
+        return "still waited for" in said and "seller" not in said
+
+    until(is_till_heard)
+    till.kill()
+    # Each run takes a round trip between the hosts, so the first answer after the pause tells how many that lasted for.
+    cluster.network.delay_s.update(dict.fromkeys(SURVIVORS, 0.05))
+    office.open()
+    books = until(lambda: found if last in (found := office.books()) else {})
+    expect(len(books) < 200, f"the last moments had one sale, and every site has paused for {len(books)}")
 
 
-@mark.bug("strain-5", race=True)
+@mark.fixed("strain-5")
 def test_a_few_hundred_parked_sales_are_soon_merged_however_many_runs_made_them() -> None:
     cluster, till = three_regions()
     office, south = cluster.device("operator", "office", "south"), cluster.device("till", "south", "south")
@@ -75,12 +62,18 @@ def test_a_few_hundred_parked_sales_are_soon_merged_however_many_runs_made_them(
     cluster.start(1, 2, 3)
     cluster.wait_until_well()
     assert till.syncs()
-    expect(eventually(lambda: result(south.offer(1, line("lawn"))) == "sold_out", 30, 0.5),
-           "30 s after the till has synced, its parked sales still keep every site from `sold_out`")
-    expect(cluster.command("export", "north", "--orders", "orders.jsonl").worked, "exports still fail")
+
+    def batches() -> int:
+        return sum(cluster.status(host)["counters"]["sealed_batches"] for host in (1, 2, 3))
+
+    earlier_batches = batches()
+    until(lambda: result(south.offer(1, line("lawn"))) == "sold_out", 0.5)
+    until(lambda: cluster.command("export", "north", "--orders", "orders.jsonl").worked)
+    waits = batches() - earlier_batches
+    expect(waits < 300, f"after the till has synced, `sold_out` and exports wait for {waits} batches, one after another")
 
 
-@mark.bug("strain-4", race=True)
+@mark.fixed("strain-4")
 def test_a_restarted_till_gets_a_far_receipt_without_sending_all_its_parked_sales_again() -> None:
     cluster, till = three_regions()
     cluster.kill(1, 2, 3)
@@ -92,10 +85,11 @@ def test_a_restarted_till_gets_a_far_receipt_without_sending_all_its_parked_sale
     else:
         till.close().open()
     group = till.sell("next", BEER, wait_ms=0)["group"]
-    expect(eventually(lambda: till.has_receipt(group), 20), f"no receipt, after {cluster.network.thin_bytes} bytes for one sale")
+    until(lambda: till.has_receipt(group) or cluster.network.thin_bytes > 200_000)
+    expect(till.has_receipt(group), f"no receipt, after {cluster.network.thin_bytes} bytes for one sale")
 
 
-@mark.bug("strain-6")
+@mark.fixed("strain-6")
 def test_a_till_with_over_a_thousand_runs_goes_on_parking_after_it_reconnects() -> None:
     cluster, till = three_regions()
     cluster.kill(1, 2, 3)

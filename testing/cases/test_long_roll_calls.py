@@ -30,7 +30,7 @@ def sell_and_park(till: Device) -> None:
     put_away(till)
 
 
-@mark.bug("strain-8", race=True)
+@mark.fixed("strain-8")
 def test_a_host_that_has_merged_all_parked_sales_rests_while_the_roll_is_called() -> None:
     cluster = Cluster(tour=[1, 4, 7], south=[4, 5, 6], west=[7, 8, 9], regions="aaabbbccc")
     said = cluster.command("token", "--home", "north", "--name", "till", "--role", "till", "--count", TILLS).must()

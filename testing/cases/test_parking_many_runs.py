@@ -5,7 +5,7 @@ from cases.rig.regions import REGION_A, nine_servers, run_once
 from pytest import mark
 
 
-@mark.bug("platter-5")
+@mark.fixed("platter-5")
 def test_a_till_with_many_runs_gets_receipts_after_its_far_host_has_restarted() -> None:
     cluster = nine_servers()
     till = cluster.device("till").close()

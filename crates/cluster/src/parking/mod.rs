@@ -5,9 +5,13 @@
 //! that it has ever had. And an open notice is in most members' logs before the first receipt, so a census that hears enough of
 //! them need not hear the far host. A region that is down therefore holds up no census of the sites that lean on it.
 //!
+//! The merged groups' rows may outlast the notice, since no customer need wait for their removal. But no erasure blanks them, and
+//! a backup would copy them. So the home is *unswept* until they are gone, and an operator's census waits for that too.
+//!
 //! | key in the root, since format 36 | value |
 //! | --- | --- |
 //! | `$parking/<home>/<far host>` | a [`Notice`] |
+//! | `$unswept/<home>` | the home. Since format 37. |
 
 #[cfg(test)]
 mod model;
@@ -19,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::Current;
 
 const PREFIX: &str = "$parking/";
+const UNSWEPT_PREFIX: &str = "$unswept/";
 
 /// A far host's word on one home.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,10 +97,32 @@ impl Current<'_> {
         Ok(notices)
     }
 
-    /// The homes that may have parked groups.
+    /// The homes that may still have rows of parked groups which they have merged.
+    pub fn unswept_homes(&self) -> Result<Vec<Scope>> {
+        let rows = self.state.rows(self.topology.root, UNSWEPT_PREFIX, None, usize::MAX)?;
+        let values = rows.iter().filter_map(|(_, row)| row.value());
+        values.map(|value| codec::decode(value).map_err(Volume::State.damaged())).collect()
+    }
+
+    pub fn note_of_unswept(&self, home: Scope) -> Edit {
+        let op = Op::Write { replaces: Vec::new(), value: codec::encode(&home).into() };
+        Edit { scope: self.topology.root, key: unswept_key(home), op }
+    }
+
+    pub fn removal_of_unswept(&self, home: Scope) -> Result<Option<Edit>> {
+        let (scope, key) = (self.topology.root, unswept_key(home));
+        let replaces = self.state.row(scope, &key)?.dots();
+        Ok((!replaces.is_empty()).then_some(Edit { scope, key, op: Op::Remove { replaces } }))
+    }
+
+    /// The homes that may have parked groups which they have not merged.
     pub fn parked_homes(&self) -> Result<Vec<Scope>> {
         let notices =
             if fail_point!("parked-groups-go-uncounted") { Vec::new() } else { self.parking_notices()? };
         Ok(notices.into_iter().map(|(_, notice)| notice.home).collect())
     }
+}
+
+fn unswept_key(home: Scope) -> String {
+    format!("{UNSWEPT_PREFIX}{home}")
 }

@@ -279,7 +279,7 @@ impl Dialer {
                 Some(_) => host.return_at,
                 None => host.insist_at.filter(|_| has_choice).unwrap_or_default().max(self.hedge_at),
             };
-            Some((host, host.retry_at.max(not_before)))
+            Some((host, host.retry_at.max(not_before).max(self.far_host.hosts_call_at())))
         })
     }
 

@@ -2,12 +2,14 @@
 //!
 //! It gives receipts and nothing else, so the device counts as offline meanwhile, and keeps its outbox. It takes a device
 //! only while it finds no host serving. So a device that was merely out of coverage is sent back, and asks ever less often.
+//!
+//! Hosts that come back take calls long before they serve. A device that kept trying them would get no receipts meanwhile, and
+//! its handshakes would slow them. So it goes back to its far host, which sends it on as soon as one serves.
 
 use std::time::Duration;
 
+use seamline_core::protocol::Goodbye;
 use seamline_core::{Moment, Scope, ServerId, Topology, fail_point};
-
-use crate::GroupNumber;
 
 /// Longer than a failover takes, and as long as the far host needs to miss the hosts.
 const DELAY: Duration = Duration::from_secs(1);
@@ -16,6 +18,8 @@ const DELAY: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(400);
 const BRISK_CALLS: u32 = 6;
 const PAUSE_MAX: Duration = Duration::from_secs(20);
+/// How long the device leaves its hosts alone after one was still catching up. The far host may be unable to hear them.
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct FarHost {
@@ -25,10 +29,9 @@ pub(super) struct FarHost {
     call_at: Moment,
     refusals: u32,
     is_parking: bool,
-    /// The last group that it has given a receipt for, since the device last heard from a host.
-    parked: GroupNumber,
-    /// The server that gave it. After a region is lost, any host may park.
-    parked_at: Option<ServerId>,
+    /// Whether it took the device at the last call, and has not sent it on.
+    is_willing: bool,
+    hosts_call_at: Moment,
 }
 
 fn far_host_in(topology: &Topology, home: Scope) -> Option<(ServerId, String)> {
@@ -37,13 +40,13 @@ fn far_host_in(topology: &Topology, home: Scope) -> Option<(ServerId, String)> {
 
 impl FarHost {
     pub fn new(now: Moment) -> Self {
-        let (server, is_wanted, is_parking, parked) = Default::default();
-        Self { server, is_wanted, call_at: now + DELAY, refusals: 0, is_parking, parked, parked_at: None }
+        let (server, is_wanted, is_parking, is_willing, hosts_call_at) = Default::default();
+        Self { server, is_wanted, call_at: now + DELAY, refusals: 0, is_parking, is_willing, hosts_call_at }
     }
 
     pub fn follow(&mut self, home: Scope, topology: &Topology) {
         self.server = far_host_in(topology, home);
-        self.forget_parked();
+        self.hosts_call_at = Moment::default();
     }
 
     /// Changes nothing unless the far host is another. That one has refused nothing yet, and is called at once.
@@ -71,35 +74,40 @@ impl FarHost {
         Some((server, moved_at.map_or(self.call_at, |at| self.call_at.max(at + DELAY))))
     }
 
-    /// Returns the group after which the session uploads. That repeats the last one parked there, which the next then follows.
-    pub fn note_parking(&mut self, server: ServerId) -> GroupNumber {
+    /// The earliest that a host may be called.
+    pub fn hosts_call_at(&self) -> Moment {
+        self.hosts_call_at
+    }
+
+    /// After a region is lost, any host may park.
+    pub fn note_parking(&mut self, server: ServerId) {
         self.is_parking = true;
-        if self.parked_at.replace(server) != Some(server) {
-            self.forget_parked();
+        self.is_willing = self.is(server);
+    }
+
+    pub fn note_goodbye(&mut self, now: Moment, server: ServerId, goodbye: &Goodbye) {
+        if self.is(server) {
+            self.is_willing = false;
+        } else if self.is_willing && *goodbye == Goodbye::CatchingUp {
+            self.call_at = now;
+            self.hosts_call_at = now + CATCH_UP_PAUSE;
         }
-        GroupNumber(self.parked.0.saturating_sub(1))
-    }
-
-    pub fn note_receipt(&mut self, through: GroupNumber) {
-        self.parked = if self.is_parking { through } else { GroupNumber::default() };
-    }
-
-    /// Has the next session with it begin at the start of the outbox.
-    pub fn forget_parked(&mut self) {
-        self.parked = GroupNumber::default();
     }
 
     pub fn note_failure(&mut self, now: Moment, server: ServerId) {
         if self.is(server) {
             self.call_at = now + DELAY;
+            self.is_willing = false;
+            self.hosts_call_at = self.hosts_call_at.min(now);
         }
     }
 
     /// A session with any server has ended.
     pub fn note_left(&mut self, now: Moment, server: ServerId, was_served: bool) {
         let was_parking = std::mem::take(&mut self.is_parking);
-        if was_served {
-            self.forget_parked();
+        self.is_willing &= !was_served;
+        if self.is(server) {
+            self.hosts_call_at = self.hosts_call_at.min(now);
         }
         if was_served || was_parking {
             self.refusals = 0;

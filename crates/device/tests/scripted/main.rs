@@ -14,6 +14,7 @@ mod lost_cuts;
 mod model;
 mod odd_units;
 mod own_units;
+mod parking;
 mod pending;
 mod pending_backlogs;
 mod reinstated;

@@ -8,8 +8,8 @@ use seamline_device::*;
 
 use crate::bench::*;
 
-const HOST: ServerId = ServerId(1);
-const FAR_HOST: ServerId = ServerId(4);
+pub const HOST: ServerId = ServerId(1);
+pub const FAR_HOST: ServerId = ServerId(4);
 const GUIDE: ServerId = ServerId(5);
 const NEWCOMER: ServerId = ServerId(6);
 const THIEF: DeviceId = DeviceId(99);
@@ -21,7 +21,7 @@ fn add_server(topology: &mut Topology, server: ServerId, region: &str) {
 }
 
 /// An offline device that has stored version 2, in which its home has a far host.
-fn two_regions() -> (Bench, Topology) {
+pub fn two_regions() -> (Bench, Topology) {
     let mut bench = Bench::online();
     let mut topology = Topology { version: 2, ..bench.replica.topology().clone() };
     add_server(&mut topology, FAR_HOST, "c");
@@ -32,7 +32,7 @@ fn two_regions() -> (Bench, Topology) {
 }
 
 /// Lets the next attempt on a server connect.
-fn reach(bench: &mut Bench, server: ServerId) {
+pub fn reach(bench: &mut Bench, server: ServerId) {
     let end = bench.now + Duration::from_secs(600);
     bench.connection = loop {
         match bench.dialled.iter().find(|(id, called)| *called == server && !bench.closed.contains(id)) {

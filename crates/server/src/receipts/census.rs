@@ -33,6 +33,8 @@ pub(super) struct Ticket {
     pub taken_at: Moment,
     /// False for a step that a roll call or a recovery may itself be waiting for. It gets only what servers have.
     pub awaits_devices: bool,
+    /// Whether the rows of parked groups must be gone, as well as merged. False for the standing census, which erases nothing.
+    pub awaits_sweep: bool,
 }
 
 struct Answer {
@@ -78,7 +80,12 @@ impl Census {
 
     pub fn ticket(&mut self, now: Moment) -> Ticket {
         self.has_new_ticket = true;
-        Ticket { first_round: self.last_round.number + 1, taken_at: now, awaits_devices: true }
+        Ticket {
+            first_round: self.last_round.number + 1,
+            taken_at: now,
+            awaits_devices: true,
+            awaits_sweep: true,
+        }
     }
 
     pub fn on_question(&mut self, from: ServerId, round: Round) {
@@ -231,7 +238,7 @@ pub(super) fn shortfall(
     {
         return Ok(Some(roll_call));
     }
-    if let Some(home) = parked_home(whose, current)? {
+    if let Some(home) = parked_home(whose, ticket, current)? {
         return Ok(Some(why_parked(home, turnout, current)));
     }
     let is_recovering =
@@ -252,9 +259,10 @@ fn open_roll_call(whose: Whose, current: &Current) -> Result<Option<Shortfall>> 
 }
 
 /// A home of which some of the wanted receipts may be for groups that are still parked.
-fn parked_home(whose: Whose, current: &Current) -> Result<Option<Scope>> {
+fn parked_home(whose: Whose, ticket: Ticket, current: &Current) -> Result<Option<Scope>> {
     let is_wanted = |&home: &Scope| whose == Whose::Anyone || whose == Whose::DevicesOf(home);
-    Ok(current.parked_homes()?.into_iter().find(is_wanted))
+    let unswept = if ticket.awaits_sweep { current.unswept_homes()? } else { Vec::new() };
+    Ok(current.parked_homes()?.into_iter().chain(unswept).find(is_wanted))
 }
 
 /// Why a home's groups stay parked: its far host is silent, or all its hosts are, or those have yet to merge them.

@@ -69,7 +69,9 @@ impl StandingCensus {
         let whole_at = self.verdict(Whose::Anyone, census, current)?.ok();
         if self.next_ticket_at <= now || (whole_at.is_none() && now < self.hurried_until) {
             self.next_ticket_at = now + ROUND_INTERVAL;
-            self.tickets.push_back(census.ticket(now));
+            let mut ticket = census.ticket(now);
+            ticket.awaits_sweep = false;
+            self.tickets.push_back(ticket);
         }
         let Some(whole_at) = whole_at else { return Ok(None) };
         let oldest = self.tickets.front().map(|ticket| ticket.taken_at);

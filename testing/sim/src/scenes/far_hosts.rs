@@ -280,3 +280,56 @@ fn a_till_that_reaches_only_its_far_host_parks_nothing_while_a_host_serves() -> 
     assert_eq!(world.coverage.times("region: a far host gave a receipt"), 0);
     Ok(())
 }
+
+#[test]
+fn couriers_upload_nothing_that_the_tills_bring_themselves() -> Verdict {
+    use super::last_copies::status;
+    let mut world = stage(three_regions(1), 0)?;
+    world.darken(HOST, FOR_GOOD);
+    sell(&mut world, 0..3000, 20)?;
+    until_received(&mut world)?;
+    heal(&mut world)?;
+    require_sold(&mut world, 3000)?;
+    assert_eq!((1..=3).map(|host| status(&world, host).counters.uploaded_groups).sum::<u64>(), 3000);
+    Ok(())
+}
+
+/// At a run for each tick, that would take ten seconds.
+#[test]
+fn a_lost_tills_runs_are_merged_without_a_pause_between_them() -> Verdict {
+    let mut world = stage(three_regions(1), 0)?;
+    world.darken(HOST, FOR_GOOD);
+    for run in 0..100 {
+        sell(&mut world, run..run + 1, 20)?;
+        world.run_for(ms(100))?;
+        world.stop_device(TILL, Duration::ZERO);
+        world.run_for(ms(100))?;
+    }
+    sell_and_die(&mut world, 0..0)?;
+    world.mend_servers();
+    until_serving(&mut world, HOST)?;
+    world.run_for(ms(8000))?;
+    let rows = world.inspect(HOST, scope("north"))?;
+    assert_eq!((rows["sold"].count, rows.keys().find(|key| key.starts_with("$parked"))), (100, None));
+    Ok(())
+}
+
+/// The rows take seconds to remove. A backup or an erasure waits for that, and a customer does not.
+#[test]
+fn the_notice_ends_with_the_merge_and_an_operators_census_with_the_rows() -> Verdict {
+    let mut world = stage(three_regions(1), 0)?;
+    let has_key = |world: &mut World, name, prefix| {
+        world.inquire_rows(HOST, scope(name)).expect("it serves").keys().any(|key| key.starts_with(prefix))
+    };
+    world.darken(HOST, FOR_GOOD);
+    sell(&mut world, 0..10_000, 20)?;
+    until_received(&mut world)?;
+    world.mend_servers();
+    until_serving(&mut world, HOST)?;
+    catch_moment(&mut world, "the notice is gone", |world| !has_key(world, "root", "$parking/"))?;
+    assert!(has_key(&mut world, "north", "$parked/"));
+    assert_eq!(world.inspect(HOST, scope("north"))?["sold"].count, 10_000);
+    while !require_census_to_count(&mut world, Whose::Anyone, 10_000)? {}
+    assert!(!has_key(&mut world, "north", "$parked/"));
+    Ok(())
+}

@@ -174,6 +174,23 @@ fn other_sites_pause_for_the_last_moments_and_not_for_the_outage() -> Verdict {
     require_sold(&mut world, 20_000)
 }
 
+#[test]
+fn other_sites_pause_no_longer_for_a_till_that_has_restarted_in_the_outage() -> Verdict {
+    let mut world = enrolled(three_regions(1))?;
+    lose_ten_sales(&mut world)?;
+    sell(&mut world, 30..10_000, 20)?;
+    until_received(&mut world)?;
+    world.stop_device(TILL, ms(0));
+    world.run_for(ms(100))?;
+    give_the_order(&mut world, FIRST)?;
+    catch_moment(&mut world, "the pause begins", |world| stage_of(world) == Some(RollStage::Merging))?;
+    catch_moment(&mut world, "the pause ends", |world| stage_of(world) == Some(RollStage::Over))?;
+    let sold = world.inquire_rows(FAR_HOST, scope("north")).expect("it serves")["sold"].count;
+    assert!((20..5000).contains(&sold), "the pause has lasted for {sold} sales");
+    heal(&mut world)?;
+    require_sold(&mut world, 10_000)
+}
+
 #[cfg_attr(test, test)]
 pub(crate) fn a_till_that_was_put_back_cannot_answer_for_its_past() -> Verdict {
     let mut world = enrolled(three_regions(2))?;

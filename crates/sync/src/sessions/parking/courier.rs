@@ -4,6 +4,8 @@
 //! the receipt. So it waits for their causes, takes its turn for credit, has them checked, and meets lost history by the rules that
 //! hold for the device. A group that the device brings too is merged once, as after any failover.
 //!
+//! It [stands by](super::lookout) while the devices deliver, and so mostly has only rows to remove.
+//!
 //! It keeps nothing that matters in memory. Any host may take over at any time, and two at once only repeat some work.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,12 +13,13 @@ use std::ops::Range;
 
 use seamline_cluster::{Action, Current, RollStage, SessionId};
 use seamline_core::protocol::{Goodbye, Hello, OwnGroup, ToDevice, ToServer, Upload};
-use seamline_core::{DeviceId, Edit, LifeId, Moment, Negotiated, RunId, Scope, fail_point};
+use seamline_core::{Dot, Edit, Format, LifeId, Moment, Negotiated, RunId, Scope, fail_point};
 use seamline_seam::Seams;
 use seamline_store::disk::Result;
 
 use super::Stage;
-use super::rows::{self, Greeting, Page, Parked};
+use super::lookout::{Arrivals, Lookout};
+use super::rows::{self, Greeting, Origin, Page, Parked};
 use crate::access::{Entitlement, kept_group};
 use crate::outbox::Outbox;
 use crate::sessions::{Session, Sessions};
@@ -26,13 +29,12 @@ const SESSIONS: Range<u64> = 1 << 62..1 << 63;
 /// No credit holds back the reading and removal of rows, so this does. Each step counts as at least one.
 const ROWS_PER_TICK: usize = 2048;
 const ROWS_PER_TURN: usize = 256;
+/// So many couriers may set out at a tick, less those that await a receipt. Devices that come late then find most of the work left.
+const DEPARTURES_MAX: usize = 32;
 /// So many removals may wait for the lane.
 const REMOVALS_MAX: usize = 16;
 /// A group may be rejected once for each of its rights that has to be written off.
 const REJECTIONS_MAX: u32 = 64;
-
-/// A home, and one of its devices.
-type Origin = (Scope, DeviceId);
 
 #[derive(Default)]
 pub(in crate::sessions) struct Couriers {
@@ -42,6 +44,9 @@ pub(in crate::sessions) struct Couriers {
     /// Those that can take a step, in turn.
     due: VecDeque<Origin>,
     rows_left: usize,
+    arrivals: Arrivals,
+    /// The homes whose devices have been expected back, since they last had no parked groups or were held by a roll call.
+    expected: BTreeSet<Scope>,
     /// See [`super::Peers::logs_heard_at`].
     pub(super) logs_heard_at: Option<Moment>,
 }
@@ -51,6 +56,11 @@ struct Courier {
     step: Step,
     session: Option<SessionId>,
     is_due: bool,
+    /// The versions of its device's row in the list.
+    listing: Vec<Dot>,
+    lookout: Lookout,
+    /// Whether it has begun to deliver. Until then, whatever is merged was brought by the device.
+    has_set_out: bool,
     /// The runs that it has found to follow others, each waiting for the one after it here.
     waiting_runs: Vec<RunId>,
     /// The greeting whose cut it was told to give up.
@@ -77,6 +87,15 @@ enum Step {
     Remove(OwnGroup, Vec<Edit>),
     /// Until the cut has this edit, which is the last of those.
     AwaitRemoval(Edit),
+    /// It has found nothing to do, and will not until its device parks more, or this changes.
+    Rest(Restraints),
+}
+
+/// What keeps a home's couriers from finishing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Restraints {
+    holds_late_groups: bool,
+    may_be_parking: bool,
 }
 
 #[derive(Clone)]
@@ -147,6 +166,41 @@ impl Couriers {
         }
     }
 
+    /// Takes a device's row in the list.
+    fn follow(&mut self, origin: Origin, listing: Vec<Dot>, restraints: Restraints) -> &mut Courier {
+        let courier = self.all.entry(origin).or_default();
+        let has_parked_more = courier.listing != listing;
+        if has_parked_more {
+            courier.listing = listing;
+            courier.lookout = Lookout::AtStart;
+        }
+        if matches!(courier.step, Step::Rest(earlier) if has_parked_more || earlier != restraints) {
+            courier.step = Step::Choose;
+        }
+        courier
+    }
+
+    /// Lets those go on that need not stand by. A roll call holds its devices, so the couriers of those homes never do.
+    fn dispatch(&mut self, is_in_roll_call: impl Fn(Scope) -> bool) {
+        let under_way = self.all.values().filter(|it| matches!(it.step, Step::AwaitReceipt(..))).count();
+        let mut departures = under_way..DEPARTURES_MAX;
+        let (are_devices_delivering, mut due) = (self.arrivals.are_brisk(), Vec::new());
+        for (&origin, courier) in &mut self.all {
+            let goes_on = match courier.step {
+                Step::AwaitWelcome(_) | Step::AwaitReceipt(..) | Step::Rest(_) => false,
+                _ if courier.has_set_out || is_in_roll_call(origin.0) => true,
+                _ if are_devices_delivering => false,
+                _ if courier.lookout == Lookout::AllMerged => true,
+                _ => {
+                    courier.has_set_out = departures.next().is_some();
+                    courier.has_set_out
+                }
+            };
+            due.extend(goes_on.then_some(origin));
+        }
+        due.into_iter().for_each(|origin| self.make_due(origin));
+    }
+
     /// Whether a turn could do anything now.
     pub fn has_work(&self) -> bool {
         !self.due.is_empty() && self.rows_left > 0
@@ -154,41 +208,65 @@ impl Couriers {
 }
 
 impl Sessions {
-    /// Has a courier at work for each device of these homes that has parked groups. Removes the notices of those that have none.
+    /// Has a courier at work for each device of these homes that has parked groups. Removes the notices of those that have merged all.
     pub(super) fn tend_couriers(&mut self, homes: &BTreeSet<Scope>, current: &Current) -> Result<()> {
-        let mut origins = BTreeSet::new();
+        let (mut origins, mut expected) = (BTreeSet::new(), BTreeSet::new());
+        let (mut arrived, mut scans_left) = (0, ROWS_PER_TICK);
         for &home in homes.iter().filter(|_| !fail_point!("parked-groups-wait-for-their-till")) {
             let devices = rows::devices(home, current.state)?;
-            if devices.is_empty() && self.uploads.clerk.own.is_empty() {
-                self.remove_closed_notices(home, current)?;
+            let (has_rows, mut are_merged) = (!devices.is_empty(), true);
+            if has_rows {
+                let restraints = self.restraints(home, current)?;
+                let is_in_roll_call = self.lost_history.region.awaits(home);
+                expected.extend((!is_in_roll_call).then_some(home));
+                for (device, listing) in devices {
+                    let courier = self.couriers.follow((home, device), listing, restraints);
+                    if !is_in_roll_call {
+                        let groups =
+                            courier.lookout.advance((home, device), &mut scans_left, current.state)?;
+                        arrived += if courier.has_set_out { 0 } else { groups };
+                    }
+                    are_merged &= courier.lookout == Lookout::AllMerged;
+                    origins.insert((home, device));
+                }
             }
-            origins.extend(devices.into_iter().map(|device| (home, device)));
+            let may_leave_rows = current.format() >= Format::V37;
+            if (!has_rows || (are_merged && may_leave_rows)) && self.uploads.clerk.own.is_empty() {
+                self.remove_closed_notices(home, has_rows, current)?;
+            }
         }
         for origin in Vec::from_iter(self.couriers.all.keys().copied().filter(|it| !origins.contains(it))) {
             self.end_trip(origin);
             self.couriers.all.remove(&origin);
         }
-        self.couriers.due.retain(|origin| origins.contains(origin));
-        self.couriers.rows_left = ROWS_PER_TICK;
-        for origin in origins {
-            let step = self.couriers.all.get(&origin).map(|courier| &courier.step);
-            match step {
-                Some(Step::AwaitWelcome(trip) | Step::AwaitReceipt(trip, ..)) => {
-                    self.sessions.entry(trip.session).and_modify(|session| session.heard_at = current.now);
-                }
-                _ => self.couriers.make_due(origin),
-            }
+        let couriers = &mut self.couriers;
+        couriers.due.retain(|origin| origins.contains(origin));
+        couriers.rows_left = ROWS_PER_TICK;
+        couriers.arrivals.note(arrived, current.now);
+        if !expected.is_subset(&couriers.expected) {
+            couriers.arrivals.expect(current.now);
+        }
+        couriers.expected = expected;
+        couriers.dispatch(|home| self.lost_history.region.awaits(home));
+        for session in couriers.by_session.keys() {
+            self.sessions.entry(*session).and_modify(|session| session.heard_at = current.now);
         }
         Ok(())
     }
 
-    fn remove_closed_notices(&mut self, home: Scope, current: &Current) -> Result<()> {
+    /// Call it once all of a home's parked groups are merged. While it `has_rows` of them, the root must still say that much.
+    fn remove_closed_notices(&mut self, home: Scope, has_rows: bool, current: &Current) -> Result<()> {
         // Its own may have been opened again since this cut, and the removal would replace that too.
         let is_reopened = self.parking.unserved.get(&home).is_some_and(|stage| *stage != Stage::Unasked);
         let notices = current.parking_notices()?.into_iter();
         let notices = notices.filter(|(_, notice)| !is_reopened || notice.far_host != current.me);
         let closed = notices.filter(|(_, notice)| notice.home == home && !notice.is_open(current));
-        let edits = Vec::from_iter(closed.map(|(version, notice)| notice.removal(version, current)));
+        let mut edits = Vec::from_iter(closed.map(|(version, notice)| notice.removal(version, current)));
+        if !has_rows {
+            edits.extend(current.removal_of_unswept(home)?);
+        } else if !edits.is_empty() {
+            edits.push(current.note_of_unswept(home));
+        }
         self.uploads.clerk.own.extend((!edits.is_empty()).then_some((current.topology.root, edits)));
         Ok(())
     }
@@ -230,18 +308,30 @@ impl Sessions {
                 if rows::is_parked(origin, next, state)? {
                     Step::Greet(next)
                 } else {
-                    Step::AwaitRemoval(removal)
+                    self.next_run(origin, last, current)?.map_or(Step::AwaitRemoval(removal), Step::Greet)
                 }
             }
             Step::AwaitRemoval(removal) => {
                 let versions = state.row(removal.scope, &removal.key)?.dots();
                 let is_under_way = versions.iter().any(|version| removal.replaces().contains(version));
-                if is_under_way { Step::AwaitRemoval(removal) } else { Step::Choose }
+                if !is_under_way {
+                    return self.choose_run(origin, current);
+                }
+                Step::AwaitRemoval(removal)
             }
             waiting => waiting,
         };
         self.courier(origin).step = next;
         Ok(())
+    }
+
+    /// The first group of the run that has waited for this one, if it follows directly.
+    fn next_run(&mut self, origin: Origin, last: OwnGroup, current: &Current) -> Result<Option<OwnGroup>> {
+        let runs = &mut self.courier(origin).waiting_runs;
+        let [.., waiting, _] = runs[..] else { return Ok(None) };
+        let next = rows::first(origin, Some(waiting), current.state)?.filter(|it| it.follows == Some(last));
+        runs.pop_if(|_| next.is_some());
+        Ok(next.map(|it| it.name))
     }
 
     /// Goes back by one run, or begins with the run that it has come to. A dishonest device's may follow each other in a circle.
@@ -251,8 +341,7 @@ impl Sessions {
         let run = runs.pop();
         match rows::first(origin, run, state)? {
             Some(parked) if is_held && parked.may_lack_causes() => {
-                runs.clear();
-                return Ok(());
+                return self.rest(origin, current);
             }
             Some(Parked { name, follows: Some(earlier), .. })
                 if !runs.contains(&earlier.run)
@@ -266,15 +355,30 @@ impl Sessions {
                 self.courier(origin).step = Step::Greet(name);
             }
             None if run.is_some() => {}
-            None if self.may_be_parking(origin.0, current)? => return Ok(()),
+            None if self.may_be_parking(origin.0, current)? => return self.rest(origin, current),
             None => {
                 let removal = rows::removal_of_device(origin, state)?;
                 self.uploads.clerk.own.extend(removal.map(|edit| (origin.0, vec![edit])));
-                return Ok(());
+                return self.rest(origin, current);
             }
         }
         self.couriers.make_due(origin);
         Ok(())
+    }
+
+    fn rest(&mut self, origin: Origin, current: &Current) -> Result<()> {
+        let restraints = self.restraints(origin.0, current)?;
+        let courier = self.courier(origin);
+        courier.waiting_runs.clear();
+        courier.step = Step::Rest(restraints);
+        Ok(())
+    }
+
+    fn restraints(&self, home: Scope, current: &Current) -> Result<Restraints> {
+        Ok(Restraints {
+            holds_late_groups: self.holds_late_groups(home, current)?,
+            may_be_parking: self.may_be_parking(home, current)?,
+        })
     }
 
     /// Whether this server may have parked groups that the cut lacks, as a host can in a roll call. It must then take no device
@@ -333,8 +437,7 @@ impl Sessions {
             || courier.given_up.as_ref() == Some(&head.greeting);
         let is_late = head.is_late || has_lost_cut || courier.skipping == Some(first);
         if is_held && (is_late || head.may_lack_causes()) {
-            courier.waiting_runs.clear();
-            return Ok(());
+            return self.rest(origin, current);
         }
         let session = SessionId(SESSIONS.start + self.couriers.sessions_begun);
         courier.step = Step::AwaitWelcome(Trip { session, first, greeting: head.greeting.clone(), is_late });
@@ -409,5 +512,28 @@ fn session_for(greeting: &Greeting, current: &Current) -> Session {
         insists: true,
         has_more_runs: true,
         ..Session::new(identity.clone(), entitlement, link, current)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{DeviceId, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_resting_courier_takes_no_step_until_its_device_parks_more_or_the_roll_call_moves_on() {
+        let origin = ("north".parse().unwrap(), DeviceId(1));
+        let calling = Restraints { holds_late_groups: true, may_be_parking: true };
+        let merging = Restraints { holds_late_groups: false, ..calling };
+        let is_due = |sequence, restraints| {
+            let listing = |sequence| vec![Dot { writer: WriterId([1; 10]), sequence }];
+            let mut couriers = Couriers::default();
+            couriers.follow(origin, listing(1), calling).step = Step::Rest(calling);
+            couriers.follow(origin, listing(sequence), restraints);
+            couriers.dispatch(|_| true);
+            !couriers.due.is_empty()
+        };
+        assert_eq!([is_due(1, calling), is_due(2, calling), is_due(1, merging)], [false, true, true]);
     }
 }

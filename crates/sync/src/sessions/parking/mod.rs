@@ -12,6 +12,8 @@
 //! During the [roll call](super::lost_region) after a region is lost, a host parks too, for the devices that have started over.
 
 mod courier;
+mod lookout;
+mod resumption;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +30,6 @@ use self::rows::{Greeting, Parked};
 pub(super) use self::rows::{has_parked, is_parked};
 use super::past::{self, Verdict};
 use super::{Phase, Session, Sessions, Trouble};
-use crate::cuts::marks_to_skip;
 
 /// What the log knows of the other servers.
 pub struct Peers<'a> {
@@ -132,7 +133,7 @@ impl Sessions {
         session.has_more_runs = false;
         let Session { identity, entitlement, .. } = session;
         let writers = Vec::from_iter(hello.runs.iter().map(|&run| WriterId::of_run(identity.device, run)));
-        let marks = marks_to_skip(&writers, &hello.late_runs, identity.home, current.state)?;
+        let marks = resumption::marks((identity.home, identity.device), &hello, current.state)?;
         let greeting = Greeting {
             identity: identity.clone(),
             issuance: entitlement.issuance(),
@@ -142,8 +143,9 @@ impl Sessions {
         };
         self.uploads.open(id, &writers, hello.late_runs.len(), None);
         self.uploads.park(id, Attendant { greeting, last: None });
-        self.outbox.tell_device(id, ToDevice::Parking);
+        // The device begins to upload at the second of these.
         self.answer(id, (!marks.is_empty()).then_some(ToDevice::Marks(marks)));
+        self.outbox.tell_device(id, ToDevice::Parking);
         Ok(())
     }
 

@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 const PAGE_GROUPS_MAX: usize = 128;
 const PAGE_BYTES: usize = 64 << 10;
 
+/// A home, and one of its devices.
+pub(super) type Origin = (Scope, DeviceId);
+
 /// What a host needs in order to take a group as if its device had brought it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(in crate::sessions) struct Greeting {
@@ -94,11 +97,12 @@ impl Parked {
     }
 }
 
-/// The devices of a home that have parked groups, or had until just now.
-pub(super) fn devices(home: Scope, state: &State) -> Result<Vec<DeviceId>> {
+/// The devices of a home that have parked groups, or had until just now. Each has the versions of its row in the list, which change
+/// whenever it parks more.
+pub(super) fn devices(home: Scope, state: &State) -> Result<Vec<(DeviceId, Vec<Dot>)>> {
     let rows = state.rows(home, &format!("{PARKED_PREFIX}-"), None, usize::MAX)?;
-    let values = rows.iter().filter_map(|(_, row)| row.value());
-    values.map(|value| codec::decode(value).map_err(Volume::State.damaged())).collect()
+    let values = rows.iter().filter_map(|(_, row)| Some((row.value()?, row.dots())));
+    values.map(|(value, dots)| Ok((codec::decode(value).map_err(Volume::State.damaged())?, dots))).collect()
 }
 
 /// The edit that takes a device off that list, if it is on it.
@@ -120,14 +124,32 @@ pub(in crate::sessions) fn is_parked(
     Ok(!state.dots(home, &group_key(device, name), 1)?.is_empty())
 }
 
+pub(super) fn get((home, device): Origin, name: OwnGroup, state: &State) -> Result<Option<Parked>> {
+    let row = state.row(home, &group_key(device, name))?;
+    row.value().map(|value| codec::decode(value)).transpose().map_err(Volume::State.damaged())
+}
+
+/// The name of a device's next parked group, in the order of their keys.
+pub(super) fn name_after(
+    (home, device): Origin,
+    after: Option<OwnGroup>,
+    state: &State,
+) -> Result<Option<OwnGroup>> {
+    let after = after.map(|name| group_key(device, name));
+    Ok(find(home, &device_prefix(device), after.as_deref(), state)?.map(|parked| parked.name))
+}
+
 /// A device's first parked group, of one run or of any.
 pub(super) fn first(
     (home, device): (Scope, DeviceId),
     run: Option<RunId>,
     state: &State,
 ) -> Result<Option<Parked>> {
-    let prefix = run.map_or_else(|| format!("{PARKED_PREFIX}{device}/"), |run| run_prefix(device, run));
-    state.find(home, &prefix, None, |stored| {
+    find(home, &run.map_or_else(|| device_prefix(device), |run| run_prefix(device, run)), None, state)
+}
+
+fn find(home: Scope, prefix: &str, after: Option<&str>, state: &State) -> Result<Option<Parked>> {
+    state.find(home, prefix, after, |stored| {
         stored
             .decode()?
             .value()
@@ -168,6 +190,10 @@ pub(super) fn page(
 
 fn device_key(device: DeviceId) -> String {
     format!("{PARKED_PREFIX}-{device}")
+}
+
+fn device_prefix(device: DeviceId) -> String {
+    format!("{PARKED_PREFIX}{device}/")
 }
 
 fn run_prefix(device: DeviceId, run: RunId) -> String {
