@@ -46,6 +46,10 @@ impl Contents {
         self.shares.iter().any(|share| is_chosen(share.scope))
     }
 
+    pub(crate) fn mask_of(&self, is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
+        mask_of(&self.shares, is_chosen)
+    }
+
     /// How many bytes of groups a host of the chosen scopes has to merge, at most.
     pub fn bytes_for(&self, is_chosen: impl Fn(Scope) -> bool) -> usize {
         let chosen = self.shares.iter().filter(|share| is_chosen(share.scope));
@@ -63,7 +67,7 @@ struct Parcel<'a> {
 }
 
 /// A bit for each of [`Contents::shares`]. Beyond 64 they share bits, which only costs some needless decoding.
-type ScopeMask = u64;
+pub(crate) type ScopeMask = u64;
 
 fn mask_of(shares: &[Share], is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
     let chosen = shares.iter().enumerate().filter(|(_, share)| is_chosen(share.scope));
@@ -77,7 +81,7 @@ impl Batch {
         if super::chain::Piece::of(self).is_some() || !self.contents.touches(is_wanted) {
             return Vec::new();
         }
-        Packer::default().unpack(&self.contents, None, is_wanted).unwrap_or_default()
+        Unpacker::default().unpack(&self.contents, None, is_wanted).unwrap_or_default()
     }
 
     /// Whether this is the next batch of its lane for someone who holds `held`, and they hold all its causes.
@@ -111,7 +115,7 @@ impl Batch {
 /// A chained batch cannot be unpacked alone, and has `?` for its first few.
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let dots: Vec<_> = match Packer::default().unpack(&self.contents, None, |_| true) {
+        let dots: Vec<_> = match Unpacker::default().unpack(&self.contents, None, |_| true) {
             Ok(groups) => groups.iter().map(|group| group.dot.to_string()).collect(),
             Err(_) => vec!["?".into(); self.contents.groups.min(3) as usize],
         };
@@ -123,16 +127,21 @@ impl fmt::Display for Batch {
     }
 }
 
-/// Packs and unpacks [`Contents`]. It keeps zstd's working memory between batches.
+/// Packs [`Contents`]. It keeps zstd's working memory between batches.
 pub(crate) struct Packer {
     compressor: zstd::bulk::Compressor<'static>,
+}
+
+/// The same for unpacking.
+#[derive(Default)]
+pub(crate) struct Unpacker {
     decompressor: zstd::bulk::Decompressor<'static>,
 }
 
 impl Default for Packer {
     fn default() -> Self {
         let compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
-        Self { compressor, decompressor: Default::default() }
+        Self { compressor }
     }
 }
 
@@ -163,18 +172,30 @@ impl Packer {
         let body = compress(&plain, &shares).into();
         Contents { shares, groups: groups.len() as u32, bytes: plain.len() as u32, body }
     }
+}
 
+impl Unpacker {
     /// The groups that touch a wanted scope, in order, and perhaps some others. A chained body must come decompressed.
     pub fn unpack(
         &mut self,
         contents: &Contents,
-        plain: Option<Vec<u8>>,
+        plain: Option<Bytes>,
         is_wanted: impl Fn(Scope) -> bool,
     ) -> Result<Vec<Group>, Malformed> {
+        self.unpack_masked(contents, plain, contents.mask_of(is_wanted))
+    }
+
+    pub fn unpack_masked(
+        &mut self,
+        contents: &Contents,
+        plain: Option<Bytes>,
+        wanted: ScopeMask,
+    ) -> Result<Vec<Group>, Malformed> {
         let capacity = (contents.bytes as usize).min(FRAME_BYTES_MAX);
-        let plain = plain.map_or_else(|| self.decompressor.decompress(&contents.body, capacity), Ok);
+        let plain =
+            plain.map_or_else(|| self.decompressor.decompress(&contents.body, capacity).map(Bytes::from), Ok);
         let plain = plain.map_err(|error| Malformed(error.to_string()))?;
-        let (wanted, mut rest, mut groups) = (mask_of(&contents.shares, is_wanted), &plain[..], Vec::new());
+        let (mut rest, mut groups) = (&plain[..], Vec::new());
         for _ in 0..contents.groups {
             let parcel: Parcel;
             (parcel, rest) = codec::decode_front(rest)?;

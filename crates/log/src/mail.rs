@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor, Pressure};
 use seamline_core::{Format, Group, Position, Scope, ServerId};
-use seamline_store::{Digest, Frontier, State};
+use seamline_store::{Digest, Frontier, State, Task};
 
+use crate::opening::{Opened, Opener, Opening};
 use crate::peers::Peers;
 use crate::{Batch, Condition, Health};
 
@@ -69,9 +70,9 @@ pub struct Parcel {
 pub struct Safe {
     pub(crate) batch: Arc<Batch>,
     pub(crate) causes: Vec<Position>,
-    /// Those of the causes that were not skipped, unopened: only the store knows which scopes it will host by then.
+    /// Those of the causes that were not skipped.
     pub(crate) batches: Vec<Named>,
-    pub(crate) groups: Vec<Group>,
+    pub(crate) groups: Task<Opened>,
     pub(crate) bytes: usize,
     /// The last parcel that is in it or in an earlier batch.
     pub(crate) parcel: ParcelNumber,
@@ -79,9 +80,7 @@ pub struct Safe {
 
 /// A batch of another lane, on its way to the store.
 pub(crate) struct Named {
-    pub batch: Arc<Batch>,
-    /// Its body, decompressed, if that takes its chain and the store may need it.
-    pub plain: Option<Vec<u8>>,
+    pub opening: Opening,
     /// Whether two other servers have [copies](crate::copied) of it.
     pub is_copied_elsewhere: bool,
 }
@@ -100,6 +99,7 @@ pub struct StoreSummary {
     frontier: Frontier,
     digests: BTreeMap<Scope, Digest>,
     pub(crate) format: Format,
+    pub(crate) opener: Opener,
     pub cluster_map: Arc<ClusterMap>,
     pub floor: Floor,
     pub checkpoint: Checkpoint,
@@ -160,6 +160,7 @@ impl StoreSummary {
             frontier: state.frontier().clone(),
             digests: hosted.map(|(scope, kept)| (scope, kept.digest.shared())).collect(),
             format: state.format(),
+            opener: Opener::of(state),
             cluster_map,
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),

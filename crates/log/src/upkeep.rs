@@ -29,7 +29,7 @@ impl Lanes {
                 let before = self.readers.bytes;
                 let plain = self.readers.read(&batch, &self.log)?;
                 bytes += (batch.contents.bytes as usize).max(self.readers.bytes - before);
-                let unpacked = self.packer.unpack(&batch.contents, plain, &is_chosen);
+                let unpacked = self.unpacker.unpack(&batch.contents, plain.map(Into::into), &is_chosen);
                 groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
             }
             from.advance(position);

@@ -4,12 +4,14 @@
 //! the server asks for it with `Action::Sync` and carries on.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use derive_more::Display;
 use seamline_core::Scope;
 use seamline_core::codec::Malformed;
 
 pub use crate::changes::Changes;
+use crate::crew::Crew;
 
 /// A reason to drop the server. Its memory may no longer match its disk, so it must be started afresh.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -101,6 +103,8 @@ pub trait Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
     /// Visits the keys in `from..to`, in order.
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()>;
+    /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.
+    fn prefetch(&self, _keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {}
 }
 
 /// An ordered map that needs no log of its own: the lane log is its redo log.
@@ -119,8 +123,12 @@ pub trait Store: Snapshot {
     fn note_emptied(&mut self, _from: &[u8], _to: &[u8]) {}
     /// The map as it is now, unaffected by later changes.
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
-    /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.
-    fn prefetch(&self, _keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {}
+    /// The map for other threads to read, if they can. It is cheaper than a snapshot, and true only until the next change.
+    fn view(&self) -> Option<Arc<dyn Snapshot + Send + Sync>> {
+        None
+    }
+    /// Lets other threads help with large writes.
+    fn employ(&mut self, _crew: Crew) {}
     /// If reading any of these keys would go to the files, the work that brings those into the cache, for another thread.
     fn warming(&self, _keys: Vec<Vec<u8>>) -> Option<Warming> {
         None

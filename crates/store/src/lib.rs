@@ -10,6 +10,7 @@
 )]
 
 mod changes;
+mod crew;
 pub mod disk;
 mod frontier;
 mod records;
@@ -17,10 +18,12 @@ mod state;
 #[cfg(feature = "rocksdb")]
 pub mod storage;
 
+pub use crew::{Crew, Shift, Task};
 pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
-    Absence, Applied, Blanker, Copies, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Meter,
-    PARKED_PREFIX, Readiness, Recount, Remarks, ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow,
-    Surcharge, Sweep, UNWATCHABLE_PREFIXES, Unread, late_marker, may_be_lost, with_late_sales, write_off,
+    Absence, Applied, Blanker, Copies, DOUBTED_KEY, Digest, EncodedRows, Entries, Fingerprinter, MENDED_KEY,
+    Meter, PARKED_PREFIX, PART_EDITS, Readiness, Recount, Remarks, ScopeSnapshot, ScopeStatus, Stamp, State,
+    Step, StoredRow, Surcharge, Sweep, UNWATCHABLE_PREFIXES, Unread, late_marker, may_be_lost,
+    with_late_sales, write_off,
 };

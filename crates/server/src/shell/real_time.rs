@@ -50,22 +50,42 @@ impl RealTime {
             raise(urgency).ok();
         }
     }
+
+    /// The same for a thread whose work another does if it does not come. As an ordinary one, it then takes no core from the
+    /// thread that wakes it, nor from any other, before that one's time is up.
+    pub fn enter_as_helper(self, urgency: Urgency) {
+        if self.0 { raise(urgency) } else { wake_gently() }.ok();
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn raise(urgency: Urgency) -> io::Result<()> {
+    set_policy(nix::libc::SCHED_FIFO, urgency as i32)
+}
+
+#[cfg(target_os = "linux")]
+fn wake_gently() -> io::Result<()> {
+    set_policy(nix::libc::SCHED_BATCH, 0)
 }
 
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither nix nor rustix wraps this call")]
-fn raise(urgency: Urgency) -> io::Result<()> {
-    use nix::libc::{SCHED_FIFO, SCHED_RESET_ON_FORK, SYS_sched_setscheduler, c_int, syscall};
+fn set_policy(policy: i32, priority: i32) -> io::Result<()> {
+    use nix::libc::{SCHED_RESET_ON_FORK, SYS_sched_setscheduler, syscall};
 
-    let priority = urgency as c_int;
     // SAFETY: the kernel's `sched_param` is one `int`, which the call only reads.
-    let result = unsafe { syscall(SYS_sched_setscheduler, 0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority) };
+    let result = unsafe { syscall(SYS_sched_setscheduler, 0, policy | SCHED_RESET_ON_FORK, &priority) };
     nix::errno::Errno::result(result).map(drop).map_err(Into::into)
 }
 
 #[cfg(not(target_os = "linux"))]
 fn raise(_: Urgency) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn wake_gently() -> io::Result<()> {
+    Ok(())
 }
 
 #[cfg(test)]

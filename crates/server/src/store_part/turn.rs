@@ -24,6 +24,13 @@ use crate::{Action, Event, PeerMessage};
 /// A step takes no more batches once it has this part of `causes_bytes`. By default that is about 2 ms of merging.
 const STEPS_PER_CREDIT: usize = 4;
 
+/// A step that is full is merged in several parts, however small the tuning makes that.
+pub(super) fn part_edits(tuning: &seamline_cluster::Tuning) -> usize {
+    /// About what so many typical edits take, as there are parts in a step.
+    const BYTES_PER_EDIT_OF_EACH_PART: usize = 400;
+    (tuning.causes_bytes / STEPS_PER_CREDIT / BYTES_PER_EDIT_OF_EACH_PART).min(seamline_store::PART_EDITS)
+}
+
 /// What one poll of the store has to be done. The mail must reach the log's queue before the actions are carried out.
 pub(crate) struct StoreTurn {
     pub mail: Vec<ToLog>,

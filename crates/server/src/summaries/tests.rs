@@ -59,7 +59,10 @@ impl Host {
         let groups = vec![Group { dot, home: shape().scope, edits: keys.into_iter().map(edit).collect() }];
         self.note_taker.review(&self.state);
         let step = Step { position: self.at, causes: Vec::new(), groups };
-        self.state.apply_showing(step, |stamp, applied| self.note_taker.note_step(stamp, applied)).unwrap();
+        let fingerprints = self.state.fingerprinter().of_all(&step.groups);
+        self.state
+            .apply_showing(step, fingerprints, |stamp, applied| self.note_taker.note_step(stamp, applied))
+            .unwrap();
         self.note_taker.after_step(&self.state);
     }
 

@@ -9,14 +9,12 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use seamline_core::{Dot, Op, Row, Scope, Version, codec, key};
 
-use super::merge::Rows;
-use super::{EncodedRows, State, layout, spill};
-use crate::disk::{Changes, Result};
+use super::part::Part;
+use super::{EncodedRows, layout, spill};
+use crate::disk::Result;
 
 #[derive(Default)]
 pub(super) struct Created {
-    changes: Changes,
-    encoded: EncodedRows,
     /// The hash of each one's scope and key, and its index among the encoded rows.
     indexes: HashTable<(u64, usize)>,
     taken_back: Vec<usize>,
@@ -27,38 +25,26 @@ pub(super) struct Created {
 
 impl Created {
     pub fn with_capacity(count: usize) -> Self {
-        Self {
-            changes: Changes::with_capacity(count),
-            encoded: EncodedRows::with_capacity(count),
-            indexes: HashTable::with_capacity(count),
-            ..Self::default()
-        }
+        Self { indexes: HashTable::with_capacity(count), ..Self::default() }
     }
 
     /// The merge must go on to write the rows that were taken back.
-    pub fn finish(mut self) -> (EncodedRows, Changes) {
+    pub fn forget_taken_back(mut self, encoded: &mut EncodedRows) {
         self.taken_back.sort_unstable();
-        self.taken_back.iter().rev().for_each(|&index| self.encoded.swap_remove(index));
-        (self.encoded, self.changes)
+        self.taken_back.iter().rev().for_each(|&index| encoded.swap_remove(index));
     }
 }
 
-impl State {
+impl Part<'_> {
     /// Creates a row if the edit writes a small value under an app's key that has none. Returns whether it has, and then
     /// it has taken the edit's value.
-    pub(super) fn create_row(
-        &mut self,
-        place: &(Scope, String),
-        dot: Dot,
-        op: &mut Op,
-        rows: &mut Rows,
-    ) -> Result<bool> {
+    pub(super) fn create_row(&mut self, place: &(Scope, String), dot: Dot, op: &mut Op) -> Result<bool> {
         let (scope, key) = (place.0, &place.1);
         let Op::Write { value, .. } = op else { return Ok(false) };
-        if key::is_system(key) || !spill::fits_alone(value) || rows.all.contains_key(place) {
+        if key::is_system(key) || !spill::fits_alone(value) || self.rows.contains_key(place) {
             return Ok(false);
         }
-        let (hash, created) = (rows.all.hasher().hash_one(place), &mut rows.created);
+        let (hash, created) = (self.rows.hasher().hash_one(place), &mut self.created);
         layout::put_row(&mut self.key_buffer, scope, key);
         if created.indexes.find(hash, |entry| entry.0 == hash).is_some()
             || self.store.get(&self.key_buffer)?.is_some()
@@ -67,33 +53,29 @@ impl State {
         }
         let mut stored = std::mem::take(&mut created.value);
         stored.clear();
-        stored = codec::encode_onto(stored, &self.history.stamp);
+        stored = codec::encode_onto(stored, &self.terms.stamp);
         let stamp_bytes = stored.len();
         created.row.versions.push(Version { dot, value: std::mem::take(value) });
         stored = codec::encode_onto(stored, &created.row);
         created.row.versions.clear();
 
-        let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
-        kept.digest.rows.add(&self.key_buffer, &stored[stamp_bytes..]);
-        created.indexes.insert_unique(hash, (hash, created.encoded.count()), |entry| entry.0);
-        created.encoded.push(scope, key, &stored[stamp_bytes..]);
-        created.changes.set(&self.key_buffer, Some(&stored));
+        let merged = &mut self.merged;
+        merged.sum_of_rows(scope).add(&self.key_buffer, &stored[stamp_bytes..]);
+        created.indexes.insert_unique(hash, (hash, merged.encoded.count()), |entry| entry.0);
+        merged.encoded.push_at(self.now, (scope, key), &stored[stamp_bytes..]);
+        merged.changes.set(&self.key_buffer, Some(&stored));
         created.value = stored;
         Ok(true)
     }
 
     /// Undoes [`Self::create_row`], and returns the row, if this merge has created it. `hash` is that of its place.
-    pub(super) fn take_back_row(
-        &mut self,
-        (scope, key): &(Scope, String),
-        hash: u64,
-        created: &mut Created,
-    ) -> Option<Row> {
-        let is_it = |entry: &(u64, usize)| entry.0 == hash && created.encoded.place(entry.1) == (*scope, key);
+    pub(super) fn take_back_row(&mut self, (scope, key): &(Scope, String), hash: u64) -> Option<Row> {
+        let (created, encoded) = (&mut self.created, &self.merged.encoded);
+        let is_it = |entry: &(u64, usize)| entry.0 == hash && encoded.place(entry.1) == (*scope, key);
         let ((_, index), _) = created.indexes.find_entry(hash, is_it).ok()?.remove();
         created.taken_back.push(index);
-        let (_, row) = created.encoded.decode(index);
-        self.kept_mut(*scope).digest.rows.subtract(&layout::row(*scope, key), &codec::encode(&row));
+        let (_, row) = encoded.decode(index);
+        self.merged.sum_of_rows(*scope).subtract(&layout::row(*scope, key), &codec::encode(&row));
         Some(row)
     }
 }

@@ -107,11 +107,6 @@ impl Digest {
         &mut self.drawers[drawer as usize]
     }
 
-    /// The sums that the settling of a spilled row changes.
-    pub(super) fn rows_and_doomed(&mut self) -> (&mut Sum, &mut Sum) {
-        (&mut self.rows, &mut self.drawers[Drawer::Doomed as usize])
-    }
-
     pub(super) fn has_doomed_versions(&self) -> bool {
         self.drawer(Drawer::Doomed).bytes > 0
     }
@@ -151,7 +146,7 @@ impl State {
         groups: &[Group],
         ends: impl Iterator<Item = usize>,
     ) -> Result<Vec<Digest>> {
-        let (mut gains, mut marks, mut start) = (Vec::new(), Marks::new(), 0);
+        let (mut gains, mut marks, mut start) = (Vec::new(), Marks::default(), 0);
         for end in ends {
             let mut gain = Digest::default();
             for group in

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use super::digest::Sum;
 use super::layout::{self, Changes, Drawer};
-use super::merge::Rows;
+use super::part::Part;
 use super::spill::Shelf;
 use crate::disk::{DiskError, Result, Volume};
 
@@ -104,8 +104,8 @@ impl State {
         self.kept().any(|(_, kept)| kept.is_hosted() && kept.digest.has_doomed_versions())
     }
 
-    /// Deletes some of a scope's doomed versions. It must come before a merge's own edits.
-    pub(super) fn delete_doomed(&mut self, scope: Scope, rows: &mut Rows) -> Result<()> {
+    /// The lists of a scope's doomed versions that the next step deletes, each with its row's key.
+    pub(super) fn next_doomed(&self, scope: Scope) -> Result<Vec<(String, Vec<u8>)>> {
         let (from, mut lists, mut dots) = (Drawer::Doomed.key(scope, &[]), Vec::new(), 0);
         self.store.scan(&from, &Drawer::Doomed.end(scope), &mut |stored, list| {
             let key = stored[from.len()..].split(|&byte| byte == 0xff).next().unwrap_or_default();
@@ -114,12 +114,15 @@ impl State {
             dots += codec::decode_front::<usize>(list).map_or(0, |(count, _)| count);
             if dots < self.step_dots { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        for (key, list) in lists {
-            let place = (scope, key);
-            self.open_row(place.clone(), rows)?;
-            let (spill, _) = self.spills.get_mut(&place).ok_or_else(|| malformed(scope))?;
-            spill.delete_doomed(list, Shelf { store: &*self.store, scope, key: &place.1 })?;
-        }
-        Ok(())
+        Ok(lists)
+    }
+}
+
+impl Part<'_> {
+    /// It must come before a merge's own edits.
+    pub(super) fn delete_doomed(&mut self, place: (Scope, String), list: Vec<u8>) -> Result<()> {
+        self.open_row(place.clone())?;
+        let (spill, _) = self.spills.get_mut(&place).ok_or_else(|| malformed(place.0))?;
+        spill.delete_doomed(list, Shelf { store: self.store, scope: place.0, key: &place.1 })
     }
 }

@@ -1,17 +1,34 @@
 //! The rows that one step changed, in a form that is cheap to keep.
 //!
 //! A decoded row is four allocations. Kept for a few seconds, they leave the cache, and then both freeing them and
-//! using their memory again wait for it. These are three allocations for a whole step.
+//! using their memory again wait for it. These are a few allocations for a whole step.
 
 use seamline_core::{Row, Scope, codec};
 
-/// Rows of any scopes, in no order.
+use super::part::Order;
+
+/// Rows of any scopes.
 #[derive(Default)]
 pub struct EncodedRows {
+    /// One for each part of the step.
+    buffers: Vec<Buffer>,
+    places: Vec<Place>,
+}
+
+#[derive(Default)]
+struct Buffer {
     keys: String,
     values: Vec<u8>,
-    /// Each row's scope, and where its key and its value start and end.
-    places: Vec<(Scope, [usize; 2], [usize; 2])>,
+}
+
+/// A row's buffer, and where its key and its value start and end there.
+#[derive(Clone, Copy)]
+struct Place {
+    order: Order,
+    scope: Scope,
+    buffer: usize,
+    key: [usize; 2],
+    value: [usize; 2],
 }
 
 impl EncodedRows {
@@ -20,18 +37,41 @@ impl EncodedRows {
 
     pub(super) fn with_capacity(count: usize) -> Self {
         let bytes = count * Self::BYTES_EACH;
-        Self {
-            keys: String::with_capacity(bytes),
-            values: Vec::with_capacity(bytes),
-            places: Vec::with_capacity(count),
+        let buffer = Buffer { keys: String::with_capacity(bytes), values: Vec::with_capacity(bytes) };
+        Self { buffers: vec![buffer], places: Vec::with_capacity(count) }
+    }
+
+    /// The rows of a step's parts, in order.
+    pub(super) fn join(parts: Vec<Self>) -> Self {
+        let (mut buffers, mut places) = (Vec::new(), Vec::with_capacity(parts.iter().map(Self::count).sum()));
+        for part in parts {
+            places
+                .extend(part.places.into_iter().map(|it| Place { buffer: it.buffer + buffers.len(), ..it }));
+            buffers.extend(part.buffers);
         }
+        places.sort_by_cached_key(|place| place.order);
+        Self { buffers, places }
     }
 
     pub fn push(&mut self, scope: Scope, key: &str, encoded_row: &[u8]) {
-        let (key_start, value_start) = (self.keys.len(), self.values.len());
-        self.keys.push_str(key);
-        self.values.extend_from_slice(encoded_row);
-        self.places.push((scope, [key_start, self.keys.len()], [value_start, self.values.len()]));
+        self.push_at(Order::default(), (scope, key), encoded_row);
+    }
+
+    pub(super) fn push_at(&mut self, order: Order, (scope, key): (Scope, &str), encoded_row: &[u8]) {
+        if self.buffers.is_empty() {
+            self.buffers.push(Buffer::default());
+        }
+        let Buffer { keys, values } = &mut self.buffers[0];
+        let (key_start, value_start) = (keys.len(), values.len());
+        keys.push_str(key);
+        values.extend_from_slice(encoded_row);
+        self.places.push(Place {
+            order,
+            scope,
+            buffer: 0,
+            key: [key_start, keys.len()],
+            value: [value_start, values.len()],
+        });
     }
 
     /// Takes a row out. The last one gets its index.
@@ -44,18 +84,18 @@ impl EncodedRows {
     }
 
     pub fn bytes(&self) -> usize {
-        self.keys.len() + self.values.len()
+        self.buffers.iter().map(|buffer| buffer.keys.len() + buffer.values.len()).sum()
     }
 
     /// The scope and key of one row.
     pub fn place(&self, index: usize) -> (Scope, &str) {
-        let (scope, [start, end], _) = self.places[index];
-        (scope, &self.keys[start..end])
+        let Place { scope, buffer, key: [start, end], .. } = self.places[index];
+        (scope, &self.buffers[buffer].keys[start..end])
     }
 
     pub fn decode(&self, index: usize) -> (String, Row) {
-        let (_, _, [start, end]) = self.places[index];
-        let row = codec::decode(&self.values[start..end]).expect("this process encoded it");
+        let Place { buffer, value: [start, end], .. } = self.places[index];
+        let row = codec::decode(&self.buffers[buffer].values[start..end]).expect("this process encoded it");
         (self.place(index).1.to_owned(), row)
     }
 }

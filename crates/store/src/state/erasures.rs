@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use seamline_core::erasure::{PUT_AWAY_KEY, blanked, erasable};
-use seamline_core::{Dot, Edit, Op, Position, Row, Scope, Units, codec};
+use seamline_core::{Dot, Edit, Op, Position, Scope, Units, codec};
 
 use super::layout::{self, Changes, Drawer};
 use super::merge::Marks;
+use super::part::Part;
 use super::spill::Shelf;
 use super::{PARKED_PREFIX, State};
 use crate::disk::Result;
@@ -137,11 +138,14 @@ impl State {
         let noted: Option<(i64, Position)> = layout::load(&*self.store, layout::LAST_ERASURE)?;
         Ok(noted.map(|(_, cut)| cut))
     }
+}
 
+impl Part<'_> {
     /// Turns an erasure into a write of what is left of its version, under the same name. Any other edit stays as it is.
-    pub(super) fn as_write(&self, place: &(Scope, String), row: &Row, edit: (Dot, Op)) -> Result<(Dot, Op)> {
+    pub(super) fn as_write(&self, index: usize, edit: (Dot, Op)) -> Result<(Dot, Op)> {
         let (_, Op::Erase(version, bytes)) = &edit else { return Ok(edit) };
-        let shelf = Shelf { store: &*self.store, scope: place.0, key: &place.1 };
+        let (place, row) = self.rows.get_index(index).expect("the row was just opened");
+        let shelf = Shelf { store: self.store, scope: place.0, key: &place.1 };
         let value = match (row.versions.iter().find(|inline| inline.dot == *version), self.spills.get(place))
         {
             (None, Some((spill, _))) => spill.value_of(*version, shelf)?,

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod collisions;
+mod parts;
 
 use proptest::prelude::*;
 use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX, Right};

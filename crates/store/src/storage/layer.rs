@@ -1,112 +1,108 @@
 //! The latest changes to the state, in memory.
 //!
 //! Most of what a server writes is soon read and written again: marks, rights, items, loans. Here a key is kept
-//! once however often it changes, and RocksDB later gets only its last value, in key order.
+//! once however often it changes, and RocksDB later gets only its last value.
+//!
+//! A layer is made of [shards](super::shard), which have no key in common, so the hands can write to them side by side.
+//! The writer does not wait for that. Whoever next looks at a shard first ends its write, so every reader sees a write whole.
 
 use std::cell::Cell;
 use std::hint::black_box;
-use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
-
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use std::ops::{ControlFlow, Deref, Range};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use super::hash::KeyHash;
-use super::order::{Order, Span};
-use crate::disk::{Result, Snapshot, Visit};
+use super::shard::Shard;
+use crate::crew::{Crew, Task};
+use crate::disk::{Changes, Result, Snapshot, Visit};
+use crate::state::layout::{self, SHARDS};
 
-/// What a key costs in the table and the order, which are each about half full.
-const KEY_OVERHEAD_BYTES: usize = 40;
 /// The size at which a layer is full.
 pub(super) const BYTES_MAX: usize = 48 << 20;
-/// Reserved at once, with room for the write that fills the layer, since moving it holds up the writer for a tenth of
-/// a second. It takes memory only as it is filled.
-const HEAP_BYTES: usize = BYTES_MAX + BYTES_MAX / 4;
-/// A value that has outgrown its place is likely to grow again, so its new place has this much to spare.
-const SPARE_BYTES: usize = 16;
+/// A hand is woken for each so many changes, which take several times as long as that does.
+const SHARED_CHANGES_MIN: usize = 400;
 
 /// Changes to lay over an older map. A key with no value is deleted.
-///
-/// Reads and overwrites go by hash. Only a key that is new to the layer pays for a place in the order.
+#[derive(Default)]
 pub(super) struct Layer {
-    /// Each key is followed by its [`Slot`], and that by its first value. So a scan needs no lookup.
-    heap: Vec<u8>,
-    /// With the low half of each key's hash, so that the table can grow without reading the heap.
-    keys: HashTable<(u32, Span)>,
-    order: Order,
+    shards: [Written; SHARDS],
+    /// Its size before the write that may be under way, and all that this can add.
+    bytes: usize,
     /// Ranges that have no keys but this layer's. RocksDB is told of each at once, and not of each key that was deleted.
     pub emptied: Vec<Range<Vec<u8>>>,
 }
 
-/// Where a key's latest value is in the heap. Another that fits takes its place, so a hot row does not fill the layer.
+/// A shard, which is only ever seen with its last write done.
 #[derive(Default)]
-struct Slot {
-    start: u32,
-    room_bytes: u32,
-    /// None if the key is deleted.
-    bytes: Option<u32>,
+struct Written {
+    shard: OnceLock<Shard>,
+    write: Mutex<Option<Task<Shard>>>,
 }
 
-impl Slot {
-    const BYTES: usize = 3 * size_of::<u32>();
+impl Deref for Written {
+    type Target = Shard;
 
-    fn read(key: Span, heap: &[u8]) -> Self {
-        let (words, _) = heap[key.end()..][..Self::BYTES].as_chunks();
-        let [start, room_bytes, bytes] = std::array::from_fn(|index| u32::from_ne_bytes(words[index]));
-        Self { start, room_bytes, bytes: (bytes != u32::MAX).then_some(bytes) }
-    }
-
-    fn write(self, key: Span, heap: &mut [u8]) {
-        let words = [self.start, self.room_bytes, self.bytes.unwrap_or(u32::MAX)].map(u32::to_ne_bytes);
-        heap[key.end()..][..Self::BYTES].copy_from_slice(words.as_flattened());
+    fn deref(&self) -> &Shard {
+        self.shard.get_or_init(|| {
+            let write = self.write.lock().expect("nothing panics while it takes a task").take();
+            write.map(Task::finish).unwrap_or_default()
+        })
     }
 }
 
-impl Default for Layer {
-    fn default() -> Self {
-        Self {
-            heap: Vec::with_capacity(HEAP_BYTES),
-            keys: HashTable::new(),
-            order: Order::default(),
-            emptied: Vec::new(),
-        }
+impl Written {
+    fn get_mut(&mut self) -> &mut Shard {
+        let _: &Shard = self;
+        self.shard.get_mut().expect("it has just been looked at")
     }
 }
 
 impl Layer {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let (hash, heap) = (KeyHash::of(key).0 as u32, &mut self.heap);
-        let is_it = |&(other, span): &(u32, Span)| other == hash && span.of(heap) == key;
-        let (span, mut slot) = match self.keys.entry(widen(hash), is_it, |&(hash, _)| widen(hash)) {
-            Entry::Occupied(entry) => (entry.get().1, Slot::read(entry.get().1, heap)),
-            Entry::Vacant(entry) => {
-                let span = Span { start: narrow(heap.len()), bytes: narrow(key.len()) };
-                heap.extend_from_slice(key);
-                heap.extend_from_slice(&[0; Slot::BYTES]);
-                entry.insert((hash, span));
-                self.order.insert(span, heap);
-                (span, Slot::default())
-            }
-        };
-        let bytes = value.unwrap_or_default();
-        if bytes.len() <= slot.room_bytes as usize {
-            heap[slot.start as usize..][..bytes.len()].copy_from_slice(bytes);
-        } else {
-            let spare = if slot.room_bytes == 0 { &[][..] } else { &[0; SPARE_BYTES] };
-            slot.start = narrow(heap.len());
-            slot.room_bytes = narrow(bytes.len() + spare.len());
-            heap.extend_from_slice(bytes);
-            heap.extend_from_slice(spare);
+        self.set_in(layout::shard_of(key), key, value);
+    }
+
+    fn set_in(&mut self, index: usize, key: &[u8], value: Option<&[u8]>) {
+        let shard = self.shards[index].get_mut();
+        let before = shard.bytes();
+        shard.set(key, value);
+        self.bytes += shard.bytes() - before;
+    }
+
+    pub fn write(&mut self, changes: Changes, crew: &Crew) {
+        let hands = changes.count() / SHARED_CHANGES_MIN;
+        if hands == 0 || !crew.has_hands() {
+            return changes
+                .in_shards(|_| true)
+                .for_each(|(index, key, value)| self.set_in(index, key, value));
         }
-        slot.bytes = value.map(|value| narrow(value.len()));
-        slot.write(span, heap);
+        self.bytes =
+            self.shards.iter().map(|shard| shard.bytes()).sum::<usize>() + Shard::bytes_for(&changes);
+        let changes = Arc::new(changes);
+        let indexes = Vec::from_iter((0..SHARDS).filter(|&index| changes.count_in(index) > 0));
+        let tasks = Vec::from_iter(indexes.iter().map(|&index| {
+            let (changes, mut shard) =
+                (changes.clone(), self.shards[index].shard.take().expect("it was measured"));
+            Task::new(move || {
+                changes.in_shards(|other| other == index).for_each(|(_, key, value)| shard.set(key, value));
+                shard
+            })
+        }));
+        crew.share(&tasks, hands);
+        for (index, task) in indexes.into_iter().zip(tasks) {
+            self.shards[index].write = Mutex::new(Some(task));
+        }
+    }
+
+    /// Ends the write that may be under way, so that a thread which gives way to others is never waited for in it.
+    pub fn finish_writing(&self) {
+        self.shards.iter().for_each(|written| _ = written.deref());
     }
 
     /// An empty layer in this one's memory.
     pub fn recycle(mut self) -> Self {
-        self.heap.clear();
-        self.keys.clear();
-        Self { order: Order::default(), emptied: Vec::new(), ..self }
+        self.shards.iter_mut().for_each(|shard| shard.get_mut().recycle());
+        Self { shards: self.shards, ..Self::default() }
     }
 
     /// Notes that a range has no keys now, here or below.
@@ -119,91 +115,134 @@ impl Layer {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.heap.len() + self.keys.len() * KEY_OVERHEAD_BYTES
+        self.bytes
     }
 
     pub fn is_full(&self) -> bool {
         self.bytes() > BYTES_MAX
     }
 
-    /// The changes in `from..to`, in order. With no `to`, they go on to the last.
-    pub fn changes<'a>(
-        &'a self,
-        from: &'a [u8],
-        to: Option<&'a [u8]>,
-    ) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
-        self.order.range(from, to, &self.heap).map(|key| (key.of(&self.heap), self.value_of(key)))
+    /// All its changes. Those of each shard are in order.
+    pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        self.shards.iter().flat_map(|shard| shard.changes(&[], None))
     }
 
-    /// Brings what is here of some keys into the cache. Each loop is short, so that its misses overlap.
-    pub fn prefetch(&self, keys: &[KeyHash]) {
-        let find = |hash: u32| self.keys.find(widen(hash), |&(other, _)| other == hash);
-        let found: Vec<Span> = keys.iter().filter_map(|key| Some(find(key.0 as u32)?.1)).collect();
-        let values: Vec<u32> = found.iter().map(|&key| Slot::read(key, &self.heap).start).collect();
-        let starts = found.iter().map(|key| key.start).chain(values);
-        black_box(starts.fold(0, |all, start| all ^ self.heap[start as usize]));
-    }
-
-    fn get(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        let hash = hash.0 as u32;
-        let is_it = |&(other, span): &(u32, Span)| other == hash && span.of(&self.heap) == key;
-        self.keys.find(widen(hash), is_it).map(|&(_, span)| self.value_of(span))
-    }
-
-    fn value_of(&self, key: Span) -> Option<&[u8]> {
-        let Slot { start, bytes, .. } = Slot::read(key, &self.heap);
-        Some(Span { start, bytes: bytes? }.of(&self.heap))
+    /// Brings what is here of some keys, each with its shard, into the cache. Each loop is short, so that its misses overlap.
+    pub fn prefetch(&self, keys: &[(usize, KeyHash)]) {
+        let found = keys.iter().filter_map(|&(shard, hash)| Some((shard, self.shards[shard].guess(hash)?)));
+        let found = Vec::from_iter(found);
+        let values =
+            Vec::from_iter(found.iter().map(|&(shard, key)| (shard, self.shards[shard].start_of_value(key))));
+        let starts = found.iter().map(|&(shard, key)| (shard, key.start)).chain(values);
+        black_box(starts.fold(0, |all, (shard, start)| all ^ self.shards[shard].byte_at(start)));
     }
 }
 
-fn narrow(bytes: usize) -> u32 {
-    u32::try_from(bytes).expect("a layer is filed long before it has 4 GiB")
-}
-
-/// The table uses both ends of a hash.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << u32::BITS | u64::from(hash)
-}
-
-/// A map, seen through some layers, of which the last is the newest.
-pub(super) struct Layered<'a> {
-    pub base: &'a dyn Snapshot,
-    pub layers: &'a [Arc<Layer>],
-    /// Counts the layers' deletions that scans meet.
-    pub skipped_keys: &'a Cell<usize>,
-}
-
-/// The latest change to a key, if any of the layers has one.
+/// The latest change to a key, if any of the layers has one. The last layer is the newest.
 pub(super) fn latest(layers: &[Arc<Layer>], key: &[u8], hash: KeyHash) -> Option<Option<Vec<u8>>> {
-    layers.iter().rev().find_map(|layer| Some(layer.get(key, hash)?.map(Vec::from)))
+    let shard = layout::shard_of(key);
+    layers.iter().rev().find_map(|layer| Some(layer.shards[shard].get(key, hash)?.map(Vec::from)))
 }
 
-impl Snapshot for Layered<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        latest(self.layers, key, KeyHash::of(key)).map_or_else(|| self.base.get(key), Ok)
+/// Scans a map through some layers, and counts the layers' deletions that it meets.
+pub(super) fn scan(
+    (base, layers): (&dyn Snapshot, &[Arc<Layer>]),
+    (from, to): (&[u8], &[u8]),
+    skipped_keys: &Cell<usize>,
+    visit: Visit<'_>,
+) -> Result<()> {
+    let chosen = layout::shards_between(from, to);
+    let shards = layers.iter().flat_map(|layer| &layer.shards[chosen.clone()]);
+    let shards = Vec::from_iter(shards.map(Written::deref).filter(|shard| shard.bytes() > 0));
+    scan_through((base, &shards), (from, to), skipped_keys, visit)
+}
+
+fn scan_through(
+    (base, shards): (&dyn Snapshot, &[&Shard]),
+    (from, to): (&[u8], &[u8]),
+    skipped_keys: &Cell<usize>,
+    visit: Visit<'_>,
+) -> Result<()> {
+    let Some((top, shards)) = shards.split_last() else { return base.scan(from, to, visit) };
+    let mut changes = top.changes(from, Some(to)).peekable();
+    if changes.peek().is_none() {
+        return scan_through((base, shards), (from, to), skipped_keys, visit);
+    }
+    let mut offer = |(key, value): (&[u8], Option<&[u8]>)| {
+        skipped_keys.update(|count| count + usize::from(value.is_none()));
+        value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+    };
+    let mut visit_through = |key: &[u8], value: &[u8]| {
+        while let Some(change) = changes.next_if(|(changed, _)| *changed < key) {
+            offer(change)?;
+        }
+        offer(changes.next_if(|(changed, _)| *changed == key).unwrap_or((key, Some(value))))
+    };
+    let mut flow = ControlFlow::Continue(());
+    scan_through((base, shards), (from, to), skipped_keys, &mut |key, value| {
+        flow = visit_through(key, value);
+        flow
+    })?;
+    if flow.is_continue() {
+        let _ = changes.try_for_each(offer);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    struct Empty;
+
+    impl Snapshot for Empty {
+        fn get(&self, _: &[u8]) -> Result<Option<Vec<u8>>> {
+            Ok(None)
+        }
+
+        fn scan(&self, _: &[u8], _: &[u8], _: Visit<'_>) -> Result<()> {
+            Ok(())
+        }
     }
 
-    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        let Some((top, layers)) = self.layers.split_last() else { return self.base.scan(from, to, visit) };
-        let mut changes = top.changes(from, Some(to)).peekable();
-        let mut offer = |(key, value): (&[u8], Option<&[u8]>)| {
-            self.skipped_keys.update(|count| count + usize::from(value.is_none()));
-            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
-        };
-        let mut visit_through = |key: &[u8], value: &[u8]| {
-            while let Some(change) = changes.next_if(|(changed, _)| *changed < key) {
-                offer(change)?;
+    /// Keys that end before, within and after each part of a section.
+    fn any_key() -> impl Strategy<Value = Vec<u8>> {
+        let start = prop::sample::select(vec!["", "/", "/a/", "/a/r", "/a/r", "/a/ra", "/a/ra/", "/a/m"]);
+        let rest = vec(prop::sample::select(b"//ar\xff".to_vec()), 0..4);
+        (start, rest).prop_map(|(start, rest)| [start.as_bytes(), &rest].concat())
+    }
+
+    proptest! {
+        #[test]
+        fn a_scan_finds_every_key_in_order_whichever_sections_it_crosses(
+            writes in vec(vec((any_key(), any::<Option<u8>>()), 0..600), 1..3),
+            ranges in vec((any_key(), any_key()), 40),
+        ) {
+            // No hand comes, so the reader does the shards' tasks.
+            let ((crew, _shift), mut layers, mut model) = (Crew::hire(), Vec::new(), BTreeMap::new());
+            for changes in writes {
+                let changes = changes.into_iter().map(|(key, value)| (key, value.map(|value| vec![value])));
+                model.extend(changes.clone());
+                let mut layer = Layer::default();
+                layer.write(changes.collect(), &crew);
+                layers.push(Arc::new(layer));
             }
-            offer(changes.next_if(|(changed, _)| *changed == key).unwrap_or((key, Some(value))))
-        };
-        let mut flow = ControlFlow::Continue(());
-        Layered { layers, ..*self }.scan(from, to, &mut |key, value| {
-            flow = visit_through(key, value);
-            flow
-        })?;
-        if flow.is_continue() {
-            let _ = changes.try_for_each(offer);
+            for (one, other) in ranges {
+                for (from, to) in [(&one, &other), (&one, &[&one[..], &[0xff]].concat())] {
+                    let mut found = Vec::new();
+                    scan((&Empty, &layers), (from, to), &Cell::default(), &mut |key, value| {
+                        found.push((key.to_vec(), Some(value.to_vec())));
+                        ControlFlow::Continue(())
+                    })?;
+                    let expected = model.iter().filter(|(key, value)| from <= *key && *key < to && value.is_some());
+                    prop_assert!(expected.eq(found.iter().map(|(key, value)| (key, value))));
+                }
+            }
         }
-        Ok(())
     }
 }

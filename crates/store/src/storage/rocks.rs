@@ -112,7 +112,7 @@ impl Rocks {
         layer.emptied.iter().for_each(|range| batch.delete_range(&range.start, &range.end));
         let is_emptied =
             |key: &[u8]| layer.emptied.iter().any(|range| *range.start <= *key && *key < *range.end);
-        for (key, value) in layer.changes(&[], None) {
+        for (key, value) in layer.changes() {
             show(key, value);
             match value {
                 Some(value) if let Some(copies) = family_of(&self.database, key) => {

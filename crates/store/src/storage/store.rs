@@ -7,23 +7,24 @@
 //! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one. Devices
 //! can ask for snapshots, and every read goes through all the layers, so small ones are copied into one.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::hint::black_box;
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockWriteGuard};
 use std::thread::{self, JoinHandle};
 
 use seamline_core::Format;
 
 use super::filter::Filter;
 use super::hash::KeyHash;
-use super::layer::{self, Layer, Layered};
+use super::layer::{self, Layer};
 use super::recent::Recent;
 use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
+use crate::crew::Crew;
 use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit, Warming};
-use crate::state::layout::is_seldom_read;
+use crate::state::layout::{is_seldom_read, shard_of};
 
 /// The least that a filter has room for, in 4 MiB.
 const FILTER_KEYS_MIN: usize = 1 << 22;
@@ -44,9 +45,9 @@ pub struct Database {
     shared: Arc<Shared>,
     /// The last filing that a write started.
     filer: Option<JoinHandle<Result<()>>>,
-    /// The same for counting a page of keys, and how many reads have been in vain since, with the last one's key.
+    /// The same for counting a page of keys.
     counter: Option<JoinHandle<Result<()>>>,
-    vain_reads: RefCell<(usize, Vec<u8>)>,
+    crew: Crew,
     /// Those in the layers. RocksDB counts its own.
     skipped_keys: Cell<usize>,
 }
@@ -57,7 +58,9 @@ struct Shared {
     /// Held throughout a filing, so that layers are written once and in order.
     filing: Mutex<Filter>,
     /// It has each change of a layer before that is taken away.
-    recent: Mutex<Recent>,
+    recent: RwLock<Recent>,
+    /// How many reads have been in vain since a page of keys was last counted, with the last one's key.
+    vain_reads: Mutex<(usize, Vec<u8>)>,
 }
 
 struct Memory {
@@ -76,6 +79,13 @@ struct Memory {
 struct DatabaseSnapshot {
     layers: Vec<Arc<Layer>>,
     base: Frozen,
+}
+
+/// It reads what has been filed as that is now. A filing meanwhile changes only keys that these layers have too.
+struct View {
+    shared: Arc<Shared>,
+    layers: Vec<Arc<Layer>>,
+    filter: Filter,
 }
 
 impl Database {
@@ -102,10 +112,16 @@ impl Database {
         }
         let (layers, filing_count, spare, discarded) = Default::default();
         let memory = Mutex::new(Memory { layers, filing_count, spare, filter: filter.clone(), discarded });
-        let recent = Mutex::new(Recent::with_room_for(RECENT_BYTES));
-        let shared = Arc::new(Shared { rocks, memory, filing: Mutex::new(filter), recent });
-        let (filer, counter, vain_reads, skipped_keys) = Default::default();
-        Ok(Self { shared, filer, counter, vain_reads, skipped_keys })
+        let recent = RwLock::new(Recent::with_room_for(RECENT_BYTES));
+        let shared = Arc::new(Shared {
+            rocks,
+            memory,
+            filing: Mutex::new(filter),
+            recent,
+            vain_reads: Mutex::default(),
+        });
+        let (filer, counter, crew, skipped_keys) = Default::default();
+        Ok(Self { shared, filer, counter, crew, skipped_keys })
     }
 
     pub fn syncer(&self) -> Syncer {
@@ -131,11 +147,11 @@ impl Database {
     /// Has another thread count the keys where reads have been in vain, unless one is at it.
     fn count_if_due(&mut self) -> Result<()> {
         let is_counting = || self.counter.as_ref().is_some_and(|counter| !counter.is_finished());
-        if self.vain_reads.borrow().0 < VAIN_READS_PER_PAGE || is_counting() {
+        if self.shared.vain_reads().0 < VAIN_READS_PER_PAGE || is_counting() {
             return Ok(());
         }
         self.finish_counting()?;
-        let (shared, (_, from)) = (self.shared.clone(), self.vain_reads.take());
+        let (shared, (_, from)) = (self.shared.clone(), std::mem::take(&mut *self.shared.vain_reads()));
         let counter = thread::Builder::new().name("count keys".into()).spawn(move || {
             shared.change_filter(|filter| filter.count(&shared.rocks, &from, COUNTED_PAGE_BYTES))
         });
@@ -161,14 +177,24 @@ impl Shared {
         self.memory.lock().expect("nothing panics while it holds the layers")
     }
 
-    fn recent(&self) -> MutexGuard<'_, Recent> {
-        self.recent.lock().expect("filing does not panic")
+    fn recent(&self) -> RwLockWriteGuard<'_, Recent> {
+        self.recent.write().expect("filing does not panic")
+    }
+
+    fn vain_reads(&self) -> MutexGuard<'_, (usize, Vec<u8>)> {
+        self.vain_reads.lock().expect("nothing panics while it holds the count")
     }
 
     /// A value that no layer has. The reader does not wait for the filing thread, which may have lost its processor.
     fn filed(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        let recent = self.recent.try_lock().ok().and_then(|recent| recent.get(key).map(Vec::from));
-        if recent.is_some() { Ok(recent) } else { self.rocks.get(key) }
+        let recent = self.recent.try_read().ok().and_then(|recent| recent.get(key).map(Vec::from));
+        let value = if recent.is_some() { recent } else { self.rocks.get(key)? };
+        if value.is_none() && !self.memory().filter.has_counted(key) {
+            let (count, last_key) = &mut *self.vain_reads();
+            *count += 1;
+            key.clone_into(last_key);
+        }
+        Ok(value)
     }
 
     fn file(&self) -> Result<()> {
@@ -241,7 +267,7 @@ impl Memory {
             });
             let count = Some(small.count()).filter(|&count| count > 1).unwrap_or(0);
             for layer in self.layers.split_off(self.layers.len() - count) {
-                layer.changes(&[], None).for_each(|(key, value)| top.set(key, value));
+                layer.changes().for_each(|(key, value)| top.set(key, value));
             }
         }
         self.layers.push(Arc::new(top));
@@ -253,16 +279,20 @@ impl Memory {
             && top.bytes() <= FOLDED_BYTES_MAX
             && let Some(below) = Arc::get_mut(below)
         {
-            top.changes(&[], None).for_each(|(key, value)| below.set(key, value));
+            top.changes().for_each(|(key, value)| below.set(key, value));
             self.layers.pop();
         }
     }
 
     /// A key's value, if that can be told without RocksDB.
     fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
-        let hash = KeyHash::of(key);
-        layer::latest(&self.layers, key, hash).or_else(|| (!self.filter.may_have(key, hash)).then_some(None))
+        unfiled((&self.layers, &self.filter), key)
     }
+}
+
+fn unfiled((layers, filter): (&[Arc<Layer>], &Filter), key: &[u8]) -> Option<Option<Vec<u8>>> {
+    let hash = KeyHash::of(key);
+    layer::latest(layers, key, hash).or_else(|| (!filter.may_have(key, hash)).then_some(None))
 }
 
 impl Store for Database {
@@ -274,7 +304,7 @@ impl Store for Database {
         }
         let layers = &mut memory.layers;
         let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
-        changes.iter().for_each(|(key, value)| top.set(key, value));
+        top.write(changes, &self.crew);
         let is_full = top.is_full()
             || memory.waiting().iter().map(|layer| layer.bytes()).sum::<usize>() > layer::BYTES_MAX;
         drop(memory);
@@ -310,20 +340,26 @@ impl Store for Database {
 
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
         let layers = self.shared.memory().layers.clone();
+        layers.iter().for_each(|layer| layer.finish_writing());
         Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
     }
 
-    fn prefetch(&self, keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {
-        let mut key = Vec::new();
-        let hashes: Vec<_> = std::iter::from_fn(|| keys(&mut key).map(|()| KeyHash::of(&key))).collect();
+    fn view(&self) -> Option<Arc<dyn Snapshot + Send + Sync>> {
         let memory = self.shared.memory();
-        memory.layers.iter().for_each(|layer| layer.prefetch(&hashes));
-        black_box(hashes.iter().filter(|&&key| memory.filter.has_bits_of(key)).count());
+        Some(Arc::new(View {
+            shared: self.shared.clone(),
+            layers: memory.layers.clone(),
+            filter: memory.filter.clone(),
+        }))
+    }
+
+    fn employ(&mut self, crew: Crew) {
+        self.crew = crew;
     }
 
     fn warming(&self, mut keys: Vec<Vec<u8>>) -> Option<Warming> {
         let shared = self.shared.clone();
-        let is_recent = |key: &[u8]| shared.recent.try_lock().is_ok_and(|recent| recent.get(key).is_some());
+        let is_recent = |key: &[u8]| shared.recent.try_read().is_ok_and(|recent| recent.get(key).is_some());
         keys.retain(|key| shared.memory().get(key).is_none() && !is_recent(key));
         keys.retain(|key| !shared.rocks.is_cached(key));
         if keys.is_empty() {
@@ -348,22 +384,30 @@ impl Store for Database {
 impl Snapshot for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let latest = self.shared.memory().get(key);
-        if let Some(value) = latest {
-            return Ok(value);
-        }
-        let value = self.shared.filed(key)?;
-        if value.is_none() && !self.shared.memory().filter.has_counted(key) {
-            let (count, last_key) = &mut *self.vain_reads.borrow_mut();
-            *count += 1;
-            key.clone_into(last_key);
-        }
-        Ok(value)
+        latest.map_or_else(|| self.shared.filed(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
         let layers = self.shared.memory().layers.clone();
-        Layered { base: &self.shared.rocks, layers: &layers, skipped_keys: &self.skipped_keys }
-            .scan(from, to, visit)
+        layer::scan((&self.shared.rocks, &layers), (from, to), &self.skipped_keys, visit)
+    }
+}
+
+impl Snapshot for View {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        unfiled((&self.layers, &self.filter), key).map_or_else(|| self.shared.filed(key), Ok)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+        layer::scan((&self.shared.rocks, &self.layers), (from, to), &Cell::default(), visit)
+    }
+
+    fn prefetch(&self, keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {
+        let mut key = Vec::new();
+        let hashes: Vec<_> =
+            std::iter::from_fn(|| keys(&mut key).map(|()| (shard_of(&key), KeyHash::of(&key)))).collect();
+        self.layers.iter().for_each(|layer| layer.prefetch(&hashes));
+        black_box(hashes.iter().filter(|&&(_, key)| self.filter.has_bits_of(key)).count());
     }
 }
 
@@ -373,8 +417,7 @@ impl Snapshot for DatabaseSnapshot {
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        Layered { base: &self.base, layers: &self.layers, skipped_keys: &Cell::default() }
-            .scan(from, to, visit)
+        layer::scan((&self.base, &self.layers), (from, to), &Cell::default(), visit)
     }
 }
 

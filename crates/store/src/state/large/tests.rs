@@ -4,11 +4,11 @@ use std::rc::Rc;
 use bytes::Bytes;
 use proptest::prelude::*;
 use seamline_core::limits::{ROW_BYTES_SHOWN_MAX, ROW_VERSIONS_SHOWN_MAX, VALUE_BYTES_MAX};
-use seamline_core::{Edit, Group, LaneId, Position, ServerId};
+use seamline_core::{Edit, Group, LaneId, Position, Row, ServerId};
 use tempfile::TempDir;
 
 use super::*;
-use crate::disk::{Snapshot, Store, Visit};
+use crate::disk::{Changes, Snapshot, Store, Visit};
 use crate::state::{Readiness, Recount, Step};
 use crate::storage::{Database, Syncer};
 
