@@ -92,6 +92,7 @@ mod selling;
 mod shared_shapes;
 mod shipped_roles;
 mod sibling_gateways;
+mod spares;
 mod standings;
 mod starting_over;
 mod stock_scopes;

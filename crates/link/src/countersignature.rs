@@ -4,9 +4,9 @@
 //! server has a peer sign the connection's [`Challenge`], and sends that as its first frame.
 //! No member signs for a server that is shut out, so posing as the cluster takes the keys of two. Since format 34.
 
-use rustls::ConnectionCommon;
 use seamline_core::{Bytes, Issuer, ServerId, codec};
 use serde::{Deserialize, Serialize};
+use tokio_rustls::TlsStream;
 
 use crate::notary::Commission;
 use crate::signature::{Pair, PublicKey, SecretKey};
@@ -36,8 +36,12 @@ struct Countersignature {
     signature: Pair,
 }
 
-pub(crate) fn challenge<Side>(connection: &ConnectionCommon<Side>) -> Option<Challenge> {
-    connection.export_keying_material(Challenge::default(), PREFIX.as_bytes(), None).ok()
+pub(crate) fn challenge<Socket>(stream: &TlsStream<Socket>, nonce: Option<&[u8]>) -> Option<Challenge> {
+    let (challenge, label) = (Challenge::default(), PREFIX.as_bytes());
+    match stream {
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material(challenge, label, nonce).ok(),
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material(challenge, label, nonce).ok(),
+    }
 }
 
 pub(crate) fn sign(server: ServerId, challenge: Challenge, commission: Commission, key: &SecretKey) -> Bytes {

@@ -31,6 +31,7 @@ mod proxy;
 mod race;
 mod seals;
 mod signature;
+mod spare;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -51,6 +52,7 @@ pub use frame::{Link, Receiver, Sender};
 pub use neighbour::{Doorway, Neighbour, Passport};
 pub use notary::{Endorsement, Notary, Signatory, Unproven};
 pub use proxy::{InvalidProxy, Proxy};
+pub use spare::Spare;
 pub use tls::{Acceptor, Dialer, HANDSHAKE_TIME_MAX, protocol, provider};
 pub use token::{InvalidToken, ShownToken, Token, unix_seconds};
 pub use transport::{Transport, Tunnel};

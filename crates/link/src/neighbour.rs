@@ -33,6 +33,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::activity::Socket;
 use crate::credentials::generate_key;
+use crate::frame::Opening;
 use crate::notary::Keys;
 use crate::signature::PublicKey;
 use crate::tls::provider;
@@ -167,7 +168,7 @@ impl Doorway {
         write_proof(&mut stream, hmac::sign(&self.passport.site_secret, &knock(session)).as_ref()).await?;
         let neighbour = self.check(ACCEPTOR_PURPOSE, session, &read_proof(&mut stream).await?)?;
         write_proof(&mut stream, &self.passport.sign(CALLER_PURPOSE, &session)).await?;
-        Ok((neighbour, Link(stream, Negotiated::default(), None)))
+        Ok((neighbour, Link(stream, Negotiated::default(), Opening::Plain)))
     }
 
     /// Answers a call, and says which of the site's devices made it.
@@ -182,7 +183,7 @@ impl Doorway {
         hmac::verify(&self.passport.site_secret, &knock(session), &mac).map_err(|_| stranger())?;
         write_proof(&mut stream, &self.passport.sign(ACCEPTOR_PURPOSE, &session)).await?;
         let neighbour = self.check(CALLER_PURPOSE, session, &read_proof(&mut stream).await?)?;
-        Ok((neighbour, Link(stream, Negotiated::default(), None)))
+        Ok((neighbour, Link(stream, Negotiated::default(), Opening::Plain)))
     }
 
     fn check(&self, purpose: &str, session: [u8; 32], proof: &[u8]) -> Result<Neighbour, LinkError> {

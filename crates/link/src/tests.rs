@@ -1,6 +1,7 @@
 //! Handshakes over loopback. They are inside the crate so that they can forge what an attacker could.
 
 mod deputies;
+mod spares;
 
 use std::time::{Duration, SystemTime};
 

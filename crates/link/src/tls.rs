@@ -5,6 +5,7 @@
 //! Whether a device's is too old is for its session to judge, which can still take its outbox.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,16 +21,18 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use seamline_core::limits::{DEVICE_RECORD_BYTES_MAX, FRAME_BYTES_MAX};
 use seamline_core::{Format, Incarnation, Issuer, Negotiated, ServerId, codec};
 use seamline_platform::net::TcpStream;
+use seamline_platform::timer::timeout;
 use serde::de::DeserializeOwned;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::activity::Socket;
+use crate::frame::Opening;
 use crate::signature::PublicKey;
 use crate::{
     Activity, AddressBook, Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender,
     ServerIdentity,
 };
-use crate::{Standing, Token, Transport, certificate, countersignature};
+use crate::{Spare, Standing, Token, Transport, certificate, countersignature, spare};
 
 /// The name of a format in the handshake (ALPN), which agrees one before any message is read.
 pub fn protocol(format: Format) -> Vec<u8> {
@@ -46,6 +49,14 @@ pub(crate) const DIAL_SILENCE_MAX: Duration = Duration::from_secs(10);
 pub(crate) const STRANGER_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// How long a server lets a stranger trickle a handshake, or a request to enrol. Either has about 2 kB.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(180);
+/// A spare may have died unnoticed, so after this long a handshake starts beside it. Sooner would give a busy server both.
+const SPARE_HEAD_START: Duration = Duration::from_secs(1);
+
+/// What a caller may ask for beside its formats.
+const REQUESTS: [&[u8]; 2] = [countersignature::REQUEST, spare::REQUEST];
+
+/// A connection's halves, and the other server that has countersigned it.
+type Countersigned<Sent, Received> = (Sender<Sent>, Receiver<Received>, Result<Issuer, LinkError>);
 
 #[derive(Debug)]
 struct FixedDate;
@@ -176,7 +187,7 @@ impl Dialer {
         address: &str,
         activity: &Activity,
     ) -> Result<(Sender<Sent>, Receiver<Received>), LinkError> {
-        Ok(self.shake(server, address, activity).await?.split(FRAME_BYTES_MAX))
+        Ok(self.shake(None, server, address, activity).await?.split(FRAME_BYTES_MAX))
     }
 
     /// The same, which also says what other server has [countersigned](ServerIdentity::countersign), or else [`LinkError::Alone`].
@@ -185,10 +196,44 @@ impl Dialer {
         server: ServerId,
         address: &str,
         activity: &Activity,
-    ) -> Result<(Sender<Sent>, Receiver<Received>, Result<Issuer, LinkError>), LinkError> {
-        let mut protocols = self.connector.config().alpn_protocols.clone();
-        protocols.push(countersignature::REQUEST.into());
-        let link = self.offering(protocols).shake(server, address, activity).await?;
+    ) -> Result<Countersigned<Sent, Received>, LinkError> {
+        let link = self.shake(Some(countersignature::REQUEST), server, address, activity).await?;
+        self.await_countersignature(link, server).await
+    }
+
+    /// Makes a connection for [`Self::connect_countersigned_by`] to use later.
+    pub async fn connect_spare(&self, server: ServerId, address: &str) -> Result<Spare, LinkError> {
+        let activity = Activity::default();
+        let shaking = self.shake(Some(spare::REQUEST), server, address, &activity);
+        Spare::new(server, activity.unless_silent(DIAL_SILENCE_MAX, shaking).await??)
+    }
+
+    /// As [`Self::connect_countersigned`] to the spare's server, but with no handshake unless the spare fails or is silent.
+    pub async fn connect_countersigned_by<Sent, Received: DeserializeOwned>(
+        &self,
+        spare: Spare,
+        address: &str,
+        activity: &Activity,
+    ) -> Result<Countersigned<Sent, Received>, LinkError> {
+        let server = spare.server;
+        let mut by_spare =
+            pin!(async { self.await_countersignature(spare.begin(activity).await?, server).await });
+        let is_silent = match timeout(SPARE_HEAD_START, &mut by_spare).await {
+            Ok(Ok(connection)) => return Ok(connection),
+            ended => ended.is_err(),
+        };
+        tokio::select! {
+            biased;
+            Ok(connection) = by_spare, if is_silent => Ok(connection),
+            outcome = self.connect_countersigned(server, address, activity) => outcome,
+        }
+    }
+
+    async fn await_countersignature<Sent, Received: DeserializeOwned>(
+        &self,
+        link: Link,
+        server: ServerId,
+    ) -> Result<Countersigned<Sent, Received>, LinkError> {
         let challenge = link.challenge();
         let (sender, mut receiver) = link.split(FRAME_BYTES_MAX);
         let unproven = || LinkError::Alone(Vec::new());
@@ -203,16 +248,23 @@ impl Dialer {
         Ok((sender, receiver, signer))
     }
 
-    async fn shake(&self, server: ServerId, address: &str, activity: &Activity) -> Result<Link, LinkError> {
-        let is_challenged =
-            self.connector.config().alpn_protocols.iter().any(|name| name == countersignature::REQUEST);
+    async fn shake(
+        &self,
+        request: Option<&[u8]>,
+        server: ServerId,
+        address: &str,
+        activity: &Activity,
+    ) -> Result<Link, LinkError> {
+        let mut protocols = self.connector.config().alpn_protocols.clone();
+        protocols.extend(request.map(Vec::from));
+        let connector = &self.offering(protocols).connector;
         let name = ServerName::try_from(certificate::server_name(server)).expect("it is a DNS name");
         let name = &name;
         let shake = move |stream: TcpStream| async move {
             activity.note();
             let socket = Socket { stream: stream.into(), activity: activity.clone() };
-            let stream = self.connector.connect(name.clone(), socket).await?;
-            agreed(stream.into(), Some(Format::LATEST), is_challenged)
+            let stream = connector.connect(name.clone(), socket).await?;
+            agreed(stream.into(), Some(Format::LATEST), request)
         };
         self.addresses.reach(server, address, self.proxy.as_ref(), shake).await
     }
@@ -273,8 +325,8 @@ impl Acceptor {
             let hello = start.client_hello();
             let names = || hello.alpn().into_iter().flatten();
             let offered = names().filter_map(format_named).max();
-            let is_challenged = names().any(|name| name == countersignature::REQUEST);
-            agreed(start.into_stream(self.configs[&cluster].clone()).await?.into(), offered, is_challenged)
+            let request = REQUESTS.into_iter().find(|&request| names().any(|name| name == request));
+            agreed(start.into_stream(self.configs[&cluster].clone()).await?.into(), offered, request)
         };
         let link = activity.unless_silent(STRANGER_SILENCE_MAX, handshake).await??;
         let Some(chain @ [certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
@@ -304,16 +356,16 @@ impl Acceptor {
 fn agreed(
     stream: TlsStream<Socket>,
     offered: Option<Format>,
-    is_challenged: bool,
+    request: Option<&[u8]>,
 ) -> Result<Link, LinkError> {
     let agreed = stream.get_ref().1.alpn_protocol().and_then(format_named);
     let (agreed, offered) = agreed.zip(offered).ok_or(LinkError::Version)?;
-    let challenge = match &stream {
-        _ if !is_challenged => None,
-        TlsStream::Client(stream) => countersignature::challenge(stream.get_ref().1),
-        TlsStream::Server(stream) => countersignature::challenge(stream.get_ref().1),
+    let opening = match request {
+        None => Opening::Plain,
+        Some(spare::REQUEST) => Opening::Spare,
+        Some(_) => countersignature::challenge(&stream, None).map_or(Opening::Plain, Opening::Challenged),
     };
-    Ok(Link(stream, Negotiated { agreed, offered }, challenge))
+    Ok(Link(stream, Negotiated { agreed, offered }, opening))
 }
 
 /// The ciphers of every TLS connection.

@@ -105,6 +105,11 @@ impl<S: Storage> Replica<S> {
         self.uplink.is_offline(now)
     }
 
+    /// Whether its server's answers take long, as they do on a thin link.
+    pub fn has_slow_link(&self) -> bool {
+        self.uplink.is_slow()
+    }
+
     /// Whether it has no server, and some host may yet answer.
     pub fn is_connecting(&self) -> bool {
         self.uplink.is_connecting()

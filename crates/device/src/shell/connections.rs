@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 
 use super::doubt::Doubt;
 use super::pieces::Pieces;
+use super::spares::Spares;
 use crate::ConnectionId;
 
 pub(super) type Halves = (Sender<ToServer>, Receiver<ToDevice>);
@@ -40,6 +41,7 @@ pub(super) struct Connections {
     dialling: BTreeMap<ConnectionId, AbortHandle>,
     /// A replica closes all but one as soon as it hears of them.
     open: BTreeMap<ConnectionId, Connection>,
+    pub spares: Spares,
 }
 
 struct Connection {
@@ -52,7 +54,13 @@ struct Connection {
 impl Connections {
     pub fn new() -> Self {
         let progress = mpsc::channel(PROGRESS_NOTES_MAX);
-        Self { progress, handshakes: JoinSet::new(), dialling: BTreeMap::new(), open: BTreeMap::new() }
+        Self {
+            progress,
+            handshakes: JoinSet::new(),
+            dialling: BTreeMap::new(),
+            open: BTreeMap::new(),
+            spares: Spares::default(),
+        }
     }
 
     /// The attempt has no limit on time here. The replica closes it.
@@ -66,9 +74,11 @@ impl Connections {
     ) {
         let progress = self.progress.0.clone();
         let doubt = Doubt::new(topology);
+        let kept = self.spares.take(server, &address);
         let handshake = self.handshakes.spawn(async move {
+            let spare = if let Some(kept) = kept { kept.into_spare().await } else { None };
             let activity = Activity::default();
-            let mut handshake = pin!(doubt.connect(&dialer, server, &address, &activity));
+            let mut handshake = pin!(doubt.connect(&dialer, spare, server, &address, &activity));
             loop {
                 match activity.or_progress(&mut handshake).await {
                     Some(outcome) => return (id, outcome),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use seamline_core::{Distrust, Incarnation, ServerId, Topology};
-use seamline_link::{Activity, COUNTERSIGNING_SERVERS_MIN, Dialer, LinkError};
+use seamline_link::{Activity, COUNTERSIGNING_SERVERS_MIN, Dialer, LinkError, Spare};
 
 use super::connections::Halves;
 
@@ -27,6 +27,7 @@ impl Doubt {
     pub async fn connect(
         &self,
         dialer: &Dialer,
+        spare: Option<Spare>,
         server: ServerId,
         address: &str,
         activity: &Activity,
@@ -34,7 +35,10 @@ impl Doubt {
         if self.servers < COUNTERSIGNING_SERVERS_MIN {
             return dialer.connect_noting(server, address, activity).await;
         }
-        let (sender, receiver, signer) = dialer.connect_countersigned(server, address, activity).await?;
+        let (sender, receiver, signer) = match spare {
+            Some(spare) => dialer.connect_countersigned_by(spare, address, activity).await?,
+            None => dialer.connect_countersigned(server, address, activity).await?,
+        };
         let (issuer, generation) = receiver.key_of(server);
         // A server of a later incarnation may have been restored alone, and only tells the device of that restore.
         let is_excused = receiver.incarnation() > Some(self.incarnation);

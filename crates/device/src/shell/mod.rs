@@ -32,6 +32,7 @@ mod recheck;
 mod reservations;
 mod rest;
 mod shared;
+mod spares;
 mod sql;
 mod stock;
 mod stopwatch;
