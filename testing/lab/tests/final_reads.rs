@@ -1,10 +1,10 @@
-//! Final reads that fail, on real processes. The `seamline` binary must have been built beside the lab.
+//! Final reads that fail or miss units, on real processes. The `seamline` binary must have been built beside the lab.
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use serde_json::Value;
 
@@ -18,14 +18,19 @@ struct Ending {
     recorded_failures: usize,
 }
 
-/// Runs a world of one stall, whose final audit fails so many times with an error's code.
+/// Runs a world of one stall on `faltering-store`, with those settings.
+fn run(directory: &Path, failures: u32, code: &str, hidden: u32) -> Output {
+    let mut lab = Command::new(LAB);
+    lab.current_dir(directory).env("HONEST_SEAMLINE", Path::new(LAB).with_file_name("seamline"));
+    lab.env("FAILURES", failures.to_string()).env("CODE", code).env("HIDDEN", hidden.to_string());
+    lab.args(["run", &format!("{TESTS}/plenty.toml"), "--report", "out.json"]);
+    lab.args(["--seamline", &format!("{TESTS}/faltering-store")]).output().unwrap()
+}
+
+/// How a run ends whose final audit fails so many times with an error's code.
 fn after_failures(failures: u32, code: &str) -> Ending {
     let directory = tempfile::tempdir().unwrap();
-    let mut lab = Command::new(LAB);
-    lab.current_dir(directory.path()).env("HONEST_SEAMLINE", Path::new(LAB).with_file_name("seamline"));
-    lab.env("FAILURES", failures.to_string()).env("CODE", code);
-    lab.args(["run", &format!("{TESTS}/plenty.toml"), "--report", "out.json"]);
-    let output = lab.args(["--seamline", &format!("{TESTS}/faltering-store")]).output().unwrap();
+    let output = run(directory.path(), failures, code, 0);
     let verdict = String::from_utf8(output.stdout).unwrap();
     assert_eq!(verdict.contains("NOT PROVEN"), !output.status.success(), "{verdict}");
 
@@ -62,4 +67,14 @@ fn a_read_that_stays_unavailable_is_given_up_and_proves_nothing() {
 #[test]
 fn a_read_that_fails_in_another_way_is_not_repeated() {
     assert_eq!(after_failures(1, "failed"), Ending { has_passed: false, repeats: 0, recorded_failures: 1 });
+}
+
+#[test]
+fn a_unit_that_two_rounds_miss_is_leaked_only_if_the_third_misses_it_too() {
+    for (hidden, is_leaked) in [(2, false), (3, true)] {
+        let output = run(tempfile::tempdir().unwrap().path(), 0, "", hidden);
+        let verdict = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(verdict.contains("can never be sold"), is_leaked, "{verdict}");
+        assert_eq!(output.status.success(), !is_leaked, "{verdict}");
+    }
 }

@@ -117,7 +117,8 @@ impl DeviceHandle {
         Ok(devices.into_iter().map(|lives| lives.into_iter().map(units).collect()).collect())
     }
 
-    async fn call(&self, request: Value, is_recorded: bool) -> Result<Box<RawValue>> {
+    /// Sends a request, and returns the `ok` of its answer.
+    pub async fn call(&self, request: Value, is_recorded: bool) -> Result<Box<RawValue>> {
         let op = request["op"].clone();
         let (reply, answer) = oneshot::channel();
         self.order(Order::Call { request, is_recorded, reply }).await;

@@ -13,7 +13,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 use seamline_core::rights::{NOTICE_PREFIX, RETURN_PREFIX};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -30,7 +32,7 @@ const CLOCKS_APART_MAX: Duration = Duration::from_millis(250);
 /// server, which is far more than heartbeats come to, or when it is plain that it will never end.
 const READ_PATIENCE: Duration = Duration::from_secs(120);
 const READ_PROGRESS_BYTES_MIN: u64 = 1 << 20;
-const READ_TIMEOUT: Duration = Duration::from_secs(1800);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(1800);
 /// The pause before each repeat of a read. Together they give a device time for several attempts to connect.
 const REPEAT_PAUSES_S: [u64; 5] = [1, 2, 4, 8, 16];
 const SLOW_READ: Duration = Duration::from_secs(10);
@@ -110,17 +112,11 @@ impl Host {
             )
             .await;
         }
-        for round in 0..2 {
-            if round > 0 {
-                // What a till has just handed back is in no `holdings`, and no `stock` shows that until it has arrived.
-                come_to_rest(round, Instant::now() + Duration::from_secs_f64(SETTLING_S_MAX)).await?;
-            }
-            self.board.meet(&format!("stock-{round}")).await?;
-            self.take(readers.iter().flat_map(|&office| stock(world, office))).await;
-            self.board.meet(&format!("holdings-{round}")).await?;
-            let tills = handhelds.iter().filter(|device| world.fleet[device.index].is_till());
-            self.take(tills.map(|&till| (till, json!({"op": "holdings"})))).await;
-        }
+        let tills: Vec<_> =
+            handhelds.into_iter().filter(|device| world.fleet[device.index].is_till()).collect();
+        let rest =
+            async |round| come_to_rest(round, Instant::now() + Duration::from_secs_f64(SETTLING_S_MAX)).await;
+        self.take_stock(&readers, &tills, rest).await?;
         join_all(readers.iter().map(|office| self.look_for_mending(office))).await;
         Ok(())
     }
@@ -187,35 +183,46 @@ impl Host {
         attempt().await
     }
 
-    async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
+    pub(super) async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
+        self.take_and_keep(reads, |_, _| Ok(())).await;
+    }
+
+    /// Returns what `keep` makes of each answer.
+    pub(super) async fn take_and_keep<'a, T>(
+        &self,
+        reads: impl Iterator<Item = Read<'a>>,
+        keep: impl Fn(&DeviceHandle, &RawValue) -> Result<T>,
+    ) -> Vec<T> {
         let reads = stream::iter(reads).map(async |(device, request)| {
             let delivered_bytes = || self.venue.proxy.bytes_delivered_to(Node::Device(device.index));
             let (began, op) = (Instant::now(), request["op"].clone());
-            let attempt =
-                async || while_progressing(device.ask(request.clone()), READ_PATIENCE, delivered_bytes).await;
+            let attempt = async || {
+                while_progressing(device.call(request.clone(), true), READ_PATIENCE, delivered_bytes).await
+            };
             let outcome = self.insist(attempt).await;
             if began.elapsed() > SLOW_READ {
                 let name = &self.venue.world.fleet[device.index].name;
                 self.venue.say(format_args!("{op} took {:.0?} at {name}", began.elapsed()));
             }
-            outcome
+            keep(device, &outcome?)
         });
-        let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
-        let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+        let outcomes: Vec<Result<T>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
+        let (kept, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition_result();
         if let Some(first) = failures.first() {
             let what = format!("{} final reads failed, such as: {first:#}", failures.len());
             self.venue.say(&what);
             self.venue.recorder.restless(what);
         }
+        kept
     }
 }
 
 /// Waits for a read for as long as data keeps arriving.
-async fn while_progressing(
-    read: impl Future<Output = Result<()>>,
+async fn while_progressing<T>(
+    read: impl Future<Output = Result<T>>,
     patience: Duration,
     delivered_bytes: impl Fn() -> u64,
-) -> Result<()> {
+) -> Result<T> {
     let mut read = pin!(timeout(READ_TIMEOUT, read));
     loop {
         let bytes_before = delivered_bytes();
@@ -297,20 +304,14 @@ fn books<'a>(world: &World, office: &'a DeviceHandle) -> impl Iterator<Item = Re
 }
 
 /// The scopes that an office answers for: its site, and for the last site's, which is the smallest, the root too.
-fn scopes_of<'a>(world: &'a World, office: &DeviceHandle) -> impl Iterator<Item = &'a str> + use<'a> {
+pub(super) fn scopes_of<'a>(
+    world: &'a World,
+    office: &DeviceHandle,
+) -> impl Iterator<Item = &'a str> + use<'a> {
     let site = world.fleet[office.index].site;
     [world.fleet[site].name.as_str()]
         .into_iter()
         .chain((world.fleet.site_indices().last() == Some(site)).then_some(ROOT))
-}
-
-fn stock<'a>(world: &'a World, office: &'a DeviceHandle) -> impl Iterator<Item = Read<'a>> {
-    scopes_of(world, office).map(move |scope| {
-        (
-            office,
-            json!({"op": "stock", "scope": scope, "touched": true, "timeout_ms": READ_TIMEOUT.as_millis()}),
-        )
-    })
 }
 
 #[cfg(test)]

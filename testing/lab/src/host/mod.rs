@@ -12,6 +12,7 @@ mod levelling;
 mod loader;
 mod progress;
 mod setup;
+mod stocktaking;
 mod stranded;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,15 @@
+# fleet-1: at full size, the lab missed units that were in motion
+
+**Who found it.** The checker, in [the first full-size run of 0.5.0](../runs/full-size-at-0.5.0.md). That run stays recorded as failed.
+
+**How it showed.** `no_leak` was broken by 8 units of one item of the tour, among two million items. The second stock report had one live till holding them, and neither of that till's `holdings` did.
+
+**Cause.** The root's report takes 63 s at that size, and tills are asked for their `holdings` only after each. The lead of that till's site moved during both rounds, since a server was starved. The till handed units back three times within 1.3 s, in each round.
+
+The second report has the till with just what its first `holdings` had, and 16 units more. Eight of those are in its second `holdings`, and the other eight are the violation. Two of them had been another till's in the first report, so they were not stuck. We infer that all eight were granted after one `holdings` and handed back before the next. The record does not say which units a hand-back has, so that is not proved.
+
+[tickets-19](tickets-19-leak-in-flight.md) closed the same gap for reports that are quick.
+
+**Fix.** Each item whose `holdings` differ between the rounds is read a third time, alone, after the fleet has come to rest again. Then the tills are asked once more. The rule, the workload and the limits are unchanged: a unit that nobody can sell is in none of the reads. A unit that moves within all three rounds can still be missed, which fails a run and never passes one.
+
+**Test.** `a_unit_that_two_rounds_miss_is_leaked_only_if_the_third_misses_it_too`, in the lab's `final_reads.rs`. The earlier lab fails its first half.
