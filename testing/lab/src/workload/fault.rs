@@ -83,12 +83,16 @@ pub enum Target {
     SeamLeader,
     /// All the servers of regions drawn from the seed.
     Region,
+    /// All the servers of the regions with the most devices.
+    LargestRegion,
     /// Devices drawn from the seed.
     Device,
     /// The devices with the highest rates.
     BusiestDevice,
     /// All the devices of sites drawn from the seed.
     Site,
+    /// All the devices of the sites with the most devices.
+    LargestSite,
     /// The servers of the last fault above this one that strikes servers.
     SameServer,
     /// The devices of the last fault above this one that strikes devices.
@@ -233,7 +237,12 @@ impl Target {
     pub fn is_server(self) -> bool {
         matches!(
             self,
-            Self::Server | Self::BusiestServer | Self::SeamLeader | Self::Region | Self::SameServer
+            Self::Server
+                | Self::BusiestServer
+                | Self::SeamLeader
+                | Self::Region
+                | Self::LargestRegion
+                | Self::SameServer
         )
     }
 }

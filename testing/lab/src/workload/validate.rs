@@ -100,9 +100,11 @@ impl Workload {
         not_negative("for_s", fault.for_s.unwrap_or(0.0))?;
         let most = match fault.target {
             Target::Server | Target::BusiestServer | Target::SeamLeader => self.fleet.servers,
-            Target::Region => self.fleet.regions(),
+            Target::Region | Target::LargestRegion => self.fleet.regions(),
             Target::Device | Target::BusiestDevice => self.fleet.devices,
-            Target::Site => self.fleet.sites - self.backlog.as_ref().map_or(0, |backlog| backlog.sites),
+            Target::Site | Target::LargestSite => {
+                self.fleet.sites - self.backlog.as_ref().map_or(0, |backlog| backlog.sites)
+            }
             Target::SameServer | Target::SameDevices => {
                 let followed = self.fault_followed_by(index).context("no fault above it has such targets")?;
                 ensure!(
@@ -116,7 +118,10 @@ impl Workload {
         ensure!((1..=most).contains(&fault.count), "count must be from 1 to {most}, the possible targets");
         match fault.harm {
             Harm::Split => ensure!(fault.target.is_server(), "only servers can be split"),
-            Harm::Uplink => ensure!(fault.target == Target::Site, "only a site has an uplink"),
+            Harm::Uplink => ensure!(
+                matches!(fault.target, Target::Site | Target::LargestSite),
+                "only a site has an uplink"
+            ),
             Harm::SlowDisk { sync_ms } => sync_time("sync_ms", sync_ms)?,
             Harm::Rollback { age_s } => not_negative("age_s", age_s)?,
             Harm::Clock { skew_s } => ensure!(skew_s.is_finite(), "skew_s must be finite"),

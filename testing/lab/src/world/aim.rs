@@ -42,7 +42,7 @@ impl World {
         let mut devices = fleet.devices_where(Device::is_handheld);
         let mut candidates: Vec<Vec<Node>> = match fault.target {
             Target::Server => servers(),
-            Target::Region => {
+            Target::Region | Target::LargestRegion => {
                 let of = |region| {
                     fleet
                         .server_indices()
@@ -62,14 +62,22 @@ impl World {
                     .sort_by(|&one, &other| fleet[other].actions_per_s.total_cmp(&fleet[one].actions_per_s));
                 devices.into_iter().map(|device| vec![Node::Device(device)]).collect()
             }
-            Target::Site => {
+            Target::Site | Target::LargestSite => {
                 let staff = |site| devices.iter().filter(move |&&device| fleet[device].site == site);
                 let sites = fleet.site_indices().filter(|&site| !fleet[site].has_backlog);
                 sites.map(|site| staff(site).copied().map(Node::Device).collect()).collect()
             }
         };
-        if matches!(fault.target, Target::Server | Target::Region | Target::Device | Target::Site) {
-            candidates.shuffle(&mut random);
+        match fault.target {
+            Target::Server | Target::Region | Target::Device | Target::Site => {
+                candidates.shuffle(&mut random)
+            }
+            Target::LargestSite => candidates.sort_by_key(|staff| Reverse(staff.len())),
+            Target::LargestRegion => candidates.sort_by_cached_key(|servers| {
+                let region = fleet.region_of(servers[0]);
+                Reverse(fleet.devices_where(|device| fleet[device.site].region == region).len())
+            }),
+            _ => {}
         }
         let struck = self.struck_at(fault.at_s, earlier);
         candidates.sort_by_key(|nodes| nodes.iter().all(|node| struck.contains(node)));
@@ -214,6 +222,20 @@ mod tests {
         let regions = [[0, 1, 2], [3, 4, 5]]
             .map(|region| region.map(|index| Node::Server(ServerIndex(index))).to_vec());
         assert_eq!((0..20).map(aim).collect::<BTreeSet<_>>(), regions.into());
+    }
+
+    #[test]
+    fn the_largest_region_and_site_do_not_depend_on_the_seed() {
+        for seed in 0..10 {
+            let world = world_with(
+                "limits-return",
+                seed,
+                &[(1.0, Target::LargestRegion), (1.0, Target::LargestSite)],
+            );
+            let aim = |index| world.aim(index, &BTreeMap::new(), &BTreeMap::new());
+            assert_eq!(aim(0), [6, 7, 8].map(|index| Node::Server(ServerIndex(index))));
+            assert!(aim(1).len() > world.workload.fleet.devices / 2);
+        }
     }
 
     #[test]
