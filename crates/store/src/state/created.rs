@@ -7,6 +7,7 @@
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
+use indexmap::map::raw_entry_v1::RawEntryApiV1;
 use seamline_core::{Dot, Op, Row, Scope, Version, codec, key};
 
 use super::part::Part;
@@ -31,7 +32,7 @@ impl Created {
     /// The merge must go on to write the rows that were taken back.
     pub fn forget_taken_back(mut self, encoded: &mut EncodedRows) {
         self.taken_back.sort_unstable();
-        self.taken_back.iter().rev().for_each(|&index| encoded.swap_remove(index));
+        encoded.remove(&self.taken_back);
     }
 }
 
@@ -41,12 +42,13 @@ impl Part<'_> {
     pub(super) fn create_row(&mut self, place: &(Scope, String), dot: Dot, op: &mut Op) -> Result<bool> {
         let (scope, key) = (place.0, &place.1);
         let Op::Write { value, .. } = op else { return Ok(false) };
-        if key::is_system(key) || !spill::fits_alone(value) || self.rows.contains_key(place) {
+        if key::is_system(key) || !spill::fits_alone(value) {
             return Ok(false);
         }
         let (hash, created) = (self.rows.hasher().hash_one(place), &mut self.created);
         layout::put_row(&mut self.key_buffer, scope, key);
-        if created.indexes.find(hash, |entry| entry.0 == hash).is_some()
+        if self.rows.raw_entry_v1().index_from_hash(hash, |other| other == place).is_some()
+            || created.indexes.find(hash, |entry| entry.0 == hash).is_some()
             || self.store.get(&self.key_buffer)?.is_some()
         {
             return Ok(false);

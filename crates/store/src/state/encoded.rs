@@ -5,14 +5,14 @@
 
 use seamline_core::{Row, Scope, codec};
 
-use super::part::Order;
+use super::part::{self, Listed, Order};
 
 /// Rows of any scopes.
 #[derive(Default)]
 pub struct EncodedRows {
     /// One for each part of the step.
     buffers: Vec<Buffer>,
-    places: Vec<Place>,
+    places: Listed<Place>,
 }
 
 #[derive(Default)]
@@ -24,7 +24,6 @@ struct Buffer {
 /// A row's buffer, and where its key and its value start and end there.
 #[derive(Clone, Copy)]
 struct Place {
-    order: Order,
     scope: Scope,
     buffer: usize,
     key: [usize; 2],
@@ -43,14 +42,13 @@ impl EncodedRows {
 
     /// The rows of a step's parts, in order.
     pub(super) fn join(parts: Vec<Self>) -> Self {
-        let (mut buffers, mut places) = (Vec::new(), Vec::with_capacity(parts.iter().map(Self::count).sum()));
-        for part in parts {
-            places
-                .extend(part.places.into_iter().map(|it| Place { buffer: it.buffer + buffers.len(), ..it }));
+        let (mut buffers, mut places) = (Vec::new(), Vec::new());
+        for mut part in parts {
+            part.places.iter_mut().for_each(|(_, place)| place.buffer += buffers.len());
+            places.push(part.places);
             buffers.extend(part.buffers);
         }
-        places.sort_by_cached_key(|place| place.order);
-        Self { buffers, places }
+        Self { buffers, places: part::interleave(places) }
     }
 
     pub fn push(&mut self, scope: Scope, key: &str, encoded_row: &[u8]) {
@@ -65,18 +63,14 @@ impl EncodedRows {
         let (key_start, value_start) = (keys.len(), values.len());
         keys.push_str(key);
         values.extend_from_slice(encoded_row);
-        self.places.push(Place {
-            order,
-            scope,
-            buffer: 0,
-            key: [key_start, keys.len()],
-            value: [value_start, values.len()],
-        });
+        let (key, value) = ([key_start, keys.len()], [value_start, values.len()]);
+        self.places.push((order, Place { scope, buffer: 0, key, value }));
     }
 
-    /// Takes a row out. The last one gets its index.
-    pub(super) fn swap_remove(&mut self, index: usize) {
-        self.places.swap_remove(index);
+    /// Takes rows out, by their indexes, which are in order.
+    pub(super) fn remove(&mut self, indexes: &[usize]) {
+        let mut all = 0..;
+        self.places.retain(|_| all.next().is_some_and(|index| indexes.binary_search(&index).is_err()));
     }
 
     pub fn count(&self) -> usize {
@@ -89,12 +83,12 @@ impl EncodedRows {
 
     /// The scope and key of one row.
     pub fn place(&self, index: usize) -> (Scope, &str) {
-        let Place { scope, buffer, key: [start, end], .. } = self.places[index];
+        let Place { scope, buffer, key: [start, end], .. } = self.places[index].1;
         (scope, &self.buffers[buffer].keys[start..end])
     }
 
     pub fn decode(&self, index: usize) -> (String, Row) {
-        let Place { buffer, value: [start, end], .. } = self.places[index];
+        let Place { buffer, value: [start, end], .. } = self.places[index].1;
         let row = codec::decode(&self.buffers[buffer].values[start..end]).expect("this process encoded it");
         (self.place(index).1.to_owned(), row)
     }

@@ -9,8 +9,9 @@ use std::hint::black_box;
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
+use indexmap::map::raw_entry_v1::{RawEntryApiV1, RawEntryMut};
 use seamline_core::rights::{RELEASED_PREFIX, Right, TRUSTED_PREFIX, TWICE_PREFIX};
-use seamline_core::{DeviceId, Dot, Edit, Incarnation, Op, Row, Scope, codec, fail_point, invariant, key};
+use seamline_core::{DeviceId, Dot, Edit, Incarnation, Op, Row, Scope, codec, fail_point, invariant};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::created::Created;
@@ -26,15 +27,47 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// When something would happen if the whole step were one part. The parts' results are put together in that order.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Order {
-    /// Counted from 1. Doomed versions are deleted before any.
-    pub group: u32,
+pub(super) struct Order(u64);
+
+impl Order {
+    const MERGING: u64 = 1 << 31;
+    const FINISHING: u64 = 1 << 63;
+
+    /// The opening of an edit's row. Groups are counted from 1, since doomed versions are deleted before any.
+    pub fn of(group: u32, edit: u32) -> Self {
+        Self(u64::from(group) << u32::BITS | u64::from(edit))
+    }
+
+    pub fn group(self) -> u64 {
+        self.0 >> u32::BITS
+    }
+
     /// A group's rows are all opened before any is merged.
-    pub is_merging: bool,
-    pub edit: u32,
+    fn merging(self) -> Self {
+        Self(self.0 | Self::MERGING)
+    }
+
+    /// The rows that were opened are encoded once all are merged.
+    fn finishing(self) -> Self {
+        Self(self.0 | Self::FINISHING)
+    }
 }
 
 pub(super) type Listed<T> = Vec<(Order, T)>;
+
+/// Puts the parts' lists together. Each is in order already.
+pub(super) fn interleave<T>(mut lists: Vec<Listed<T>>) -> Listed<T> {
+    lists.retain(|list| !list.is_empty());
+    if lists.len() <= 1 {
+        return lists.pop().unwrap_or_default();
+    }
+    let turns =
+        lists.iter().enumerate().flat_map(|(index, list)| list.iter().map(move |&(order, _)| (order, index)));
+    let mut turns = Vec::from_iter(turns);
+    turns.sort_by_key(|&(order, _)| order);
+    let mut lists = Vec::from_iter(lists.into_iter().map(Vec::into_iter));
+    turns.into_iter().map(|(_, index)| lists[index].next().expect("each item has one turn")).collect()
+}
 
 /// An edit that is new to its scope.
 pub(super) struct Admitted {
@@ -137,7 +170,7 @@ impl Assignment {
         }
         let (mut edits, mut opened, mut prefetched) = (self.edits.into_iter(), Vec::new(), 0);
         while let Some(group) =
-            edits.as_slice().chunk_by(|one, other| one.order.group == other.order.group).next()
+            edits.as_slice().chunk_by(|one, other| one.order.group() == other.order.group()).next()
         {
             let count = group.len();
             if prefetched < count {
@@ -184,7 +217,7 @@ impl Part<'_> {
             opened.push((order, index, name, op));
         }
         for (order, index, version, op) in opened.drain(..) {
-            self.now = Order { is_merging: true, ..order };
+            self.now = order.merging();
             if self.merge_edit(version, index, op)? {
                 let ((scope, key), row) = self.rows.get_index(index).expect("the row was just opened");
                 self.merged.double_spends += 1;
@@ -287,16 +320,19 @@ impl Part<'_> {
 
     /// Returns where a row is among those that this part will write.
     pub(super) fn open_row(&mut self, place: (Scope, String)) -> Result<usize> {
-        if let Some(index) = self.rows.get_index_of(&place) {
+        let hash = self.rows.hasher().hash_one(&place);
+        if let Some(index) = self.rows.raw_entry_v1().index_from_hash(hash, |other| *other == place) {
             return Ok(index);
         }
-        let hash = (!key::is_system(&place.1)).then(|| self.rows.hasher().hash_one(&place));
-        let row = match hash.and_then(|hash| self.take_back_row(&place, hash)) {
+        let row = match self.take_back_row(&place, hash) {
             Some(row) => row,
             None => self.take_out_row(place.0, &place.1)?,
         };
         self.opened_at.push(self.now);
-        Ok(self.rows.insert_full(place, row).0)
+        if let RawEntryMut::Vacant(entry) = self.rows.raw_entry_mut_v1().from_hash(hash, |_| false) {
+            entry.insert_hashed_nocheck(hash, place, row);
+        }
+        Ok(self.rows.len() - 1)
     }
 
     /// Reads a row that is about to change, and takes it out of its scope's digest.
@@ -333,7 +369,7 @@ impl Part<'_> {
             }
             let may_be_watched = terms.may_be_watched(scope, &key);
             if may_be_watched {
-                merged.encoded.push_at(order, (scope, &key), &value[stamp_bytes..]);
+                merged.encoded.push_at(order.finishing(), (scope, &key), &value[stamp_bytes..]);
             }
             merged.changes.set(&key_buffer, (!row.is_empty() || may_be_watched).then_some(&value));
             merged.rows.push((order, (scope, (key, row))));
