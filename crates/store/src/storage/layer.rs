@@ -72,19 +72,35 @@ impl Layer {
     pub fn write(&mut self, changes: Changes, crew: &Crew) {
         let hands = changes.count() / SHARED_CHANGES_MIN;
         if hands == 0 || !crew.has_hands() {
-            return changes
-                .in_shards(|_| true)
-                .for_each(|(index, key, value)| self.set_in(index, key, value));
+            changes.in_shards(|_| true).for_each(|(index, key, value)| self.set_in(index, key, value));
+            return self.tidy(crew);
         }
         self.bytes =
             self.shards.iter().map(|shard| shard.bytes()).sum::<usize>() + Shard::bytes_for(&changes);
-        let changes = Arc::new(changes);
-        let indexes = Vec::from_iter((0..SHARDS).filter(|&index| changes.count_in(index) > 0));
+        let is_due = |&index: &usize| changes.count_in(index) > 0 || self.shards[index].has_many_loose_keys();
+        let indexes = Vec::from_iter((0..SHARDS).filter(is_due));
+        self.hand_out(indexes, Arc::new(changes), (crew, hands));
+    }
+
+    /// Leaves it to a hand where that is much work.
+    fn tidy(&mut self, crew: &Crew) {
+        let mut untidy = Vec::new();
+        for (index, shard) in self.shards.iter_mut().map(Written::get_mut).enumerate() {
+            if shard.has_many_loose_keys() && crew.has_hands() { untidy.push(index) } else { shard.tidy() }
+        }
+        if !untidy.is_empty() {
+            self.hand_out(untidy, Arc::default(), (crew, 1));
+        }
+    }
+
+    /// Has some shards written and tidied before they are next seen.
+    fn hand_out(&mut self, indexes: Vec<usize>, changes: Arc<Changes>, (crew, hands): (&Crew, usize)) {
         let tasks = Vec::from_iter(indexes.iter().map(|&index| {
-            let (changes, mut shard) =
-                (changes.clone(), self.shards[index].shard.take().expect("it was measured"));
+            let changes = changes.clone();
+            let mut shard = self.shards[index].shard.take().expect("it has just been looked at");
             Task::new(move || {
                 changes.in_shards(|other| other == index).for_each(|(_, key, value)| shard.set(key, value));
+                shard.tidy();
                 shard
             })
         }));

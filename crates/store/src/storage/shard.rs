@@ -1,5 +1,8 @@
 //! Some of a [layer](super::layer)'s keys, with their latest values.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -14,6 +17,8 @@ const KEY_OVERHEAD_BYTES: usize = 40;
 /// fills that. It takes memory only as it is filled.
 const MOVED_BYTES_MAX: usize = 2 << 20;
 const HEAP_BYTES: usize = BYTES_MAX + BYTES_MAX / 4;
+/// So many loose keys are worth waking a hand for, and cost a scan about as much as a few bins do.
+const LOOSE_KEYS_MAX: usize = 512;
 /// A value that has outgrown its place is likely to grow again, so its new place has this much to spare.
 const SPARE_BYTES: usize = 16;
 
@@ -25,6 +30,8 @@ pub(super) struct Shard {
     /// With the low half of each key's hash, so that the table can grow without reading the heap.
     keys: HashTable<(u32, Span)>,
     order: Order,
+    /// Whether it has been scanned since it was last tidied.
+    is_scanned: AtomicBool,
     /// The most that the heap had in an earlier use.
     touched_bytes: usize,
 }
@@ -67,7 +74,7 @@ impl Shard {
                 heap.extend_from_slice(key);
                 heap.extend_from_slice(&[0; Slot::BYTES]);
                 entry.insert((hash, span));
-                self.order.insert(span, heap);
+                self.order.loose.push(span);
                 (span, Slot::default())
             }
         };
@@ -83,6 +90,17 @@ impl Shard {
         }
         slot.bytes = value.map(|value| narrow(value.len()));
         slot.write(span, heap);
+    }
+
+    pub fn has_many_loose_keys(&self) -> bool {
+        self.order.loose.len() >= LOOSE_KEYS_MAX
+    }
+
+    /// Ends a write. A shard that is being scanned keeps no loose keys, and no other keeps many.
+    pub fn tidy(&mut self) {
+        if std::mem::take(self.is_scanned.get_mut()) || self.has_many_loose_keys() {
+            self.order.tidy(&self.heap);
+        }
     }
 
     /// Empties it. It keeps its memory, unless most of that was not needed this time.
@@ -112,6 +130,7 @@ impl Shard {
         from: &'a [u8],
         to: Option<&'a [u8]>,
     ) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
+        self.is_scanned.store(true, Relaxed);
         self.order.range(from, to, &self.heap).map(|key| (key.of(&self.heap), self.value_of(key)))
     }
 
