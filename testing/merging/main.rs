@@ -102,7 +102,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             sites[site].sell(root, random, &mut groups);
         }
         let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: number as u64 };
-        // A server has these worked out as it opens the batches.
+        // A server's hands work these out as they open the batches.
         (fingerprinter.of_all(&groups), Step { position, causes: Vec::new(), groups })
     });
     while let Some(backlog) =
@@ -110,7 +110,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     {
         for (fingerprints, step) in backlog {
             let began_at = Instant::now();
-            let applied = state.apply_showing(step, fingerprints, |_, _| {})?;
+            let applied = if hands > 0 {
+                state.apply_showing(step, fingerprints, |_, _| {})?
+            } else {
+                state.apply(step)?
+            };
             merged += applied.groups;
             state.discard(applied);
             took.push(began_at.elapsed());
