@@ -64,7 +64,38 @@ pub mod net {
 
 /// The process.
 pub mod process {
-    pub use std::process::id;
+    use std::sync::LazyLock;
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    /// Zero until it has been asked for, and again in a forked child.
+    static KNOWN_ID: AtomicU32 = AtomicU32::new(0);
+    static IS_TOLD_OF_FORKS: LazyLock<bool> = LazyLock::new(ask_to_be_told_of_forks);
+
+    /// As `std::process::id`, with no system call. A sale asks some twenty times.
+    pub fn id() -> u32 {
+        match KNOWN_ID.load(Ordering::Relaxed) {
+            0 => {
+                let id = std::process::id();
+                if *IS_TOLD_OF_FORKS {
+                    KNOWN_ID.store(id, Ordering::Relaxed);
+                }
+                id
+            }
+            known => known,
+        }
+    }
+
+    #[allow(
+        unsafe_code,
+        reason = "pthread_atfork has no safe wrapper, since few calls are safe in a forked child"
+    )]
+    fn ask_to_be_told_of_forks() -> bool {
+        extern "C" fn forget_id() {
+            KNOWN_ID.store(0, Ordering::Relaxed);
+        }
+        // SAFETY: the handler only stores to an atomic.
+        unsafe { nix::libc::pthread_atfork(None, None, Some(forget_id)) == 0 }
+    }
 }
 
 /// Tasks.
