@@ -105,6 +105,8 @@ pub mod task {
         AbortHandle, JoinError, JoinHandle, JoinSet, LocalSet, spawn, spawn_blocking, spawn_local, yield_now,
     };
 
+    pub use crate::worker::Worker;
+
     /// Runs work that may take seconds, and that often calls [`give_way`]. A browser runs one such job at a time.
     pub fn spawn_slow<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
         spawn_blocking(work)
