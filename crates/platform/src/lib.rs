@@ -19,8 +19,6 @@ pub mod browser;
 mod native;
 #[cfg(any(target_family = "wasm", test))]
 mod volume;
-#[cfg(not(target_family = "wasm"))]
-mod worker;
 
 #[cfg(target_family = "wasm")]
 pub use self::browser::{fs, net, process, task, thread, time, timer};

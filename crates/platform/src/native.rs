@@ -64,38 +64,7 @@ pub mod net {
 
 /// The process.
 pub mod process {
-    use std::sync::LazyLock;
-    use std::sync::atomic::{AtomicU32, Ordering};
-
-    /// Zero until it has been asked for, and again in a forked child.
-    static KNOWN_ID: AtomicU32 = AtomicU32::new(0);
-    static IS_TOLD_OF_FORKS: LazyLock<bool> = LazyLock::new(ask_to_be_told_of_forks);
-
-    /// As `std::process::id`, with no system call. A sale asks some twenty times.
-    pub fn id() -> u32 {
-        match KNOWN_ID.load(Ordering::Relaxed) {
-            0 => {
-                let id = std::process::id();
-                if *IS_TOLD_OF_FORKS {
-                    KNOWN_ID.store(id, Ordering::Relaxed);
-                }
-                id
-            }
-            known => known,
-        }
-    }
-
-    #[allow(
-        unsafe_code,
-        reason = "pthread_atfork has no safe wrapper, since few calls are safe in a forked child"
-    )]
-    fn ask_to_be_told_of_forks() -> bool {
-        extern "C" fn forget_id() {
-            KNOWN_ID.store(0, Ordering::Relaxed);
-        }
-        // SAFETY: the handler only stores to an atomic.
-        unsafe { nix::libc::pthread_atfork(None, None, Some(forget_id)) == 0 }
-    }
+    pub use std::process::id;
 }
 
 /// Tasks.
@@ -104,8 +73,6 @@ pub mod task {
     pub use tokio::task::{
         AbortHandle, JoinError, JoinHandle, JoinSet, LocalSet, spawn, spawn_blocking, spawn_local, yield_now,
     };
-
-    pub use crate::worker::Worker;
 
     /// Runs work that may take seconds, and that often calls [`give_way`]. A browser runs one such job at a time.
     pub fn spawn_slow<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {

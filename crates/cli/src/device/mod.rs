@@ -76,7 +76,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         report(panic);
         std::process::abort();
     }));
-    crate::allocator::reuse_freed_blocks();
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = LocalSet::new().block_on(&runtime, serve(arguments));
     // A read of the terminal cannot be cancelled, so it must not be waited for.

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::task::Poll;
 
 use futures::FutureExt;
-use tokio::sync::oneshot;
 pub use tokio::task::{AbortHandle, JoinError, JoinHandle, JoinSet, LocalSet, spawn, spawn_local};
 
 use super::run_ready;
@@ -14,21 +13,6 @@ use super::timer::{Instant, sleep_until};
 
 pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
     spawn(async { work() })
-}
-
-/// Runs jobs in order, each as a task.
-#[derive(Default)]
-pub struct Worker(());
-
-impl Worker {
-    pub fn run<T: Send + 'static>(
-        &mut self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
-        let (sender, outcome) = oneshot::channel();
-        spawn_blocking(|| drop(sender.send(work())));
-        outcome
-    }
 }
 
 /// Waits for the event loop's next run, so that the page's calls get in too.
