@@ -2,12 +2,14 @@
 //
 // A seccomp filter traps every system call that makes data durable, so it does not matter whether the program calls
 // the C library or the kernel. The handler makes the call, and then sleeps for as long as the control file says.
+// The C library's `fsync` and `fdatasync` do the same with no trap, which spares nearly every sync a signal.
 // `disk.rs` has the other half.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <gnu/lib-names.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <signal.h>
@@ -93,10 +95,12 @@ static int is_durable(int call, int descriptor, long write_flags) {
     return !is_write || fcntl(descriptor, F_GETFL) & O_DSYNC;
 }
 
-// The clock is asked directly, since the C library's may have been skewed.
+// The C library's own, since the one that the program sees may have been skewed.
+static __typeof__(clock_gettime) *read_clock;
+
 static uint64_t monotonic_ns(void) {
     struct timespec time;
-    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+    read_clock(CLOCK_MONOTONIC, &time);
     return time.tv_sec * 1000000000ull + time.tv_nsec;
 }
 
@@ -116,6 +120,18 @@ static void wait_for_disk(void) {
         syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL);
     }
 }
+
+static int sync_untrapped(int call, int descriptor) {
+    int result = syscall(call, descriptor, 0L, 0L, 0L, (long)PASS);
+    if (result == 0 && disk) {
+        disk->syncs++;
+        wait_for_disk();
+    }
+    return result;
+}
+
+int fsync(int descriptor) { return sync_untrapped(SYS_fsync, descriptor); }
+int fdatasync(int descriptor) { return sync_untrapped(SYS_fdatasync, descriptor); }
 
 static void on_trap(int signal, siginfo_t *trap, void *interrupted) {
     (void)signal;
@@ -140,6 +156,8 @@ __attribute__((constructor)) static void start(void) {
     void *mapped = mmap(NULL, sizeof *disk, PROT_READ | PROT_WRITE, MAP_SHARED, control, 0);
     if (mapped == MAP_FAILED) fail(path);
     close(control);
+    read_clock = dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "clock_gettime");
+    if (!read_clock) fail("the lab cannot find the clock");
     disk = mapped;
     // Writes that were waiting have died with the last run.
     disk->free_at_ns = 0;
@@ -162,24 +180,29 @@ __attribute__((constructor)) static void start(void) {
     INSTALL(filter);
 }
 
-// The kernel counts the bytes that a process writes to a real disk, and not those to files in memory.
-static ssize_t counted(int descriptor, ssize_t bytes) {
+static int is_file(int descriptor) {
     struct stat file;
-    if (bytes > 0 && disk && disk->counts_bytes && descriptor > STDERR_FILENO && !fstat(descriptor, &file) && S_ISREG(file.st_mode))
+    return !fstat(descriptor, &file) && S_ISREG(file.st_mode);
+}
+
+// The kernel counts the bytes that a process writes to a real disk, and not those to files in memory. No pipe or socket
+// takes a write at an offset.
+static ssize_t counted(int descriptor, ssize_t bytes, int has_offset) {
+    if (bytes > 0 && disk && disk->counts_bytes && descriptor > STDERR_FILENO && (has_offset || is_file(descriptor)))
         disk->written_bytes += bytes;
     return bytes;
 }
 
-#define COUNT(name, parameters, arguments)                                                                  \
+#define COUNT(name, has_offset, parameters, arguments)                                                      \
     ssize_t name parameters {                                                                               \
         static __typeof__(name) *next;                                                                      \
         if (!next) next = dlsym(RTLD_NEXT, #name);                                                          \
-        return counted(descriptor, next arguments);                                                         \
+        return counted(descriptor, next arguments, has_offset);                                             \
     }
 
-COUNT(write, (int descriptor, const void *bytes, size_t length), (descriptor, bytes, length))
-COUNT(writev, (int descriptor, const struct iovec *parts, int count), (descriptor, parts, count))
-COUNT(pwrite, (int descriptor, const void *bytes, size_t length, off_t at), (descriptor, bytes, length, at))
-COUNT(pwrite64, (int descriptor, const void *bytes, size_t length, off64_t at), (descriptor, bytes, length, at))
-COUNT(pwritev, (int descriptor, const struct iovec *parts, int count, off_t at), (descriptor, parts, count, at))
-COUNT(pwritev64, (int descriptor, const struct iovec *parts, int count, off64_t at), (descriptor, parts, count, at))
+COUNT(write, 0, (int descriptor, const void *bytes, size_t length), (descriptor, bytes, length))
+COUNT(writev, 0, (int descriptor, const struct iovec *parts, int count), (descriptor, parts, count))
+COUNT(pwrite, 1, (int descriptor, const void *bytes, size_t length, off_t at), (descriptor, bytes, length, at))
+COUNT(pwrite64, 1, (int descriptor, const void *bytes, size_t length, off64_t at), (descriptor, bytes, length, at))
+COUNT(pwritev, 1, (int descriptor, const struct iovec *parts, int count, off_t at), (descriptor, parts, count, at))
+COUNT(pwritev64, 1, (int descriptor, const struct iovec *parts, int count, off64_t at), (descriptor, parts, count, at))
