@@ -8,7 +8,8 @@
 //! for sales.
 //!
 //! A watch with an interval says that nobody waits for its changes. So its cut waits for up to that long again, and on a till
-//! that is selling it mostly rides on a sale's sync.
+//! that is selling it mostly rides on a sale's sync. The server spaces such cuts by that same interval. So the wait is a little
+//! longer, and the next cut ends it: two cuts then share a sync, and no timer wakes the device in between.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use seamline_core::Moment;
 const UNWATCHED_TIME: Duration = Duration::from_secs(1);
 /// After a crash, a device with an old resume token may have to fetch all its rows again.
 const ECHO_TIME: Duration = Duration::from_secs(30);
+/// A cut comes within this fraction of its interval of when it is expected.
+const JITTER_DIVISOR: u32 = 8;
 /// An app confirms a sale within this time of its grant.
 const CONFIRM_TIME: Duration = Duration::from_millis(2);
 /// The disk rests for this many times as long as its syncs have queued.
@@ -51,7 +54,11 @@ impl Pace {
     pub fn ask(&mut self, now: Moment, urgency: Urgency) {
         let at = match urgency {
             Urgency::Watched(interval) => {
-                (self.ended_at + self.rest()).max(now + interval.min(UNWATCHED_TIME))
+                let interval = interval.min(UNWATCHED_TIME);
+                let jitter = interval / JITTER_DIVISOR;
+                let ends_a_wait = self.due_at.is_some_and(|due| due <= now + 2 * jitter);
+                let wait = if ends_a_wait { Duration::ZERO } else { UNWATCHED_TIME.min(interval + jitter) };
+                (self.ended_at + self.rest()).max(now + wait)
             }
             Urgency::Unwatched => now + UNWATCHED_TIME,
             Urgency::Echo => now + ECHO_TIME,

@@ -34,23 +34,40 @@ fn cuts_that_nobody_looks_at_share_one_sync_a_second() {
     assert_eq!(bench.shown(), ["ticket/1=void"]);
 }
 
-#[test]
-fn a_cut_for_a_watch_with_an_interval_waits_that_long_for_another_sync() {
-    for is_selling in [false, true] {
-        let (mut bench, shape) = (Bench::new(), Shape::new(home(), ""));
-        bench.replica.watch(shape.clone(), std::time::Duration::from_millis(500)).unwrap();
-        bench.connect();
-        bench.is_eager = false;
-        bench.holds_syncs = true;
-        bench.replica.add_query(vec![shape]);
+fn watching_every_500_ms() -> Bench {
+    let (mut bench, shape) = (Bench::new(), Shape::new(home(), ""));
+    bench.replica.watch(shape.clone(), std::time::Duration::from_millis(500)).unwrap();
+    bench.connect();
+    bench.is_eager = false;
+    bench.holds_syncs = true;
+    bench.replica.add_query(vec![shape]);
+    bench
+}
 
+#[test]
+fn two_cuts_that_are_about_an_interval_apart_share_a_sync_as_the_second_comes() {
+    for gap_ms in [450, 500, 550] {
+        let mut bench = watching_every_500_ms();
+        news(&mut bench, "order/1", "Ada");
+        bench.wait_ms(gap_ms);
+        assert_eq!(bench.held_sync, None);
+        news(&mut bench, "order/2", "Bea");
+        bench.end_sync();
+        assert_eq!(bench.replica.view().scan(home(), "order/").unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_cut_for_a_watch_with_an_interval_waits_about_that_long_for_another_sync() {
+    for is_selling in [false, true] {
+        let mut bench = watching_every_500_ms();
         news(&mut bench, "order/1", "Ada");
         bench.idle_ms(400);
         assert_eq!(bench.held_sync, None);
         if is_selling {
             bench.commit(|tx| tx.add(home(), "visitors", 1)).unwrap();
         } else {
-            bench.idle_ms(100);
+            bench.wait_ms(163);
         }
         bench.end_sync();
         assert!(bench.replica.view().get(home(), "order/1").unwrap().is_some());
