@@ -34,10 +34,6 @@ impl<T: Default> Receipts<T> {
         Ok(std::mem::replace(&mut writer.waiting, later).into_values())
     }
 
-    pub fn is_any_awaited(&self) -> bool {
-        self.writers.values().any(|writer| !writer.waiting.is_empty())
-    }
-
     fn find(&mut self, group: &str) -> Result<(&mut Writer<T>, u64)> {
         let (writer, sequence) = group.split_once(':').context("a group's name has no colon")?;
         Ok((self.writers.entry(writer.to_owned()).or_default(), sequence.parse()?))

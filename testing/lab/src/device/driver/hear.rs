@@ -1,14 +1,12 @@
 //! What the lab makes of each line that a device prints.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use serde_json::value::RawValue;
-use tokio::time::Instant;
 
-use super::{Driver, Purpose, Run};
+use super::{Driver, Purpose};
 use crate::device::output::{Code, Failure, Outcome, Output, Rights, items_in, unit_of_each};
 use crate::device::queue::Ticket;
 use crate::host::Count;
@@ -18,27 +16,8 @@ use crate::world::{ActionId, Job, Kind};
 
 /// How much of a line to quote in an error.
 const QUOTED_BYTES_MAX: usize = 400;
-/// How long an unheeded gate's lines may wait. A pipe holds what a busy gate prints in two seconds.
-const GLANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Driver {
-    /// Most gates print a line for each cut, whose time nothing measures. It only says what they may scan next.
-    /// So while such a gate is connected and owes no answer or receipt, its lines wake nobody. Returns when to read them.
-    pub(super) fn look_away_if_unheeded(&mut self) -> Result<Option<Instant>> {
-        let is_unheeded = self.device().is_gate()
-            && !self.device().is_watch_recorded
-            && !self.are_sightings_kept
-            && !self.receipts.is_any_awaited();
-        let is_idle = |run: &&mut Run| is_unheeded && run.is_ready && run.is_connected && run.open.is_empty();
-        let Some(run) = self.run.as_mut().filter(is_idle) else { return Ok(None) };
-        Ok(run.terminal.look_away()?.then(|| Instant::now() + GLANCE_INTERVAL))
-    }
-
-    pub(super) fn hear_missed_lines(&mut self) -> Result<()> {
-        let lines = self.run.as_mut().map(|run| run.terminal.missed_lines()).unwrap_or_default();
-        lines.into_iter().try_for_each(|line| self.hear(line))
-    }
-
     pub(super) fn hear(&mut self, line: Bytes) -> Result<()> {
         let now_s = self.venue.clock.now_s();
         let heard =

@@ -125,22 +125,16 @@ impl Driver {
         loop {
             let next_turn = self.schedule.as_mut().and_then(Peekable::peek);
             let turn_due = next_turn.map(|&(at_s, _)| self.venue.clock.instant(at_s));
-            let glance_due = self.look_away_if_unheeded()?;
             tokio::select! {
-                order = orders.recv() => {
-                    self.hear_missed_lines()?;
-                    let Some(order) = order else { break };
-                    self.obey(order).await?;
-                }
-                line = next_line(&mut self.run), if glance_due.is_none() => match line {
+                order = orders.recv() => match order {
+                    Some(order) => self.obey(order).await?,
+                    None => break,
+                },
+                line = next_line(&mut self.run) => match line {
                     Some(line) => self.hear(line)?,
                     None => self.mourn().await,
                 },
-                () = wake_at(glance_due) => self.hear_missed_lines()?,
-                () = wake_at(turn_due) => {
-                    self.hear_missed_lines()?;
-                    self.take_turn();
-                }
+                () = wake_at(turn_due) => self.take_turn(),
                 () = wake_at(self.supervisor.start_due()) => self.start().await?,
             }
         }
