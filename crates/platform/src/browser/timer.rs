@@ -55,12 +55,6 @@ impl Sleep {
         self.deadline
     }
 
-    pub fn reset(mut self: Pin<&mut Self>, deadline: Instant) {
-        let waker = TIMERS.with_borrow_mut(|timers| timers.remove(&(self.deadline, self.id)));
-        self.deadline = deadline;
-        waker.inspect(|waker| self.wake_when_due(waker));
-    }
-
     pub(super) fn wake_when_due(&self, waker: &Waker) {
         TIMERS.with_borrow_mut(|timers| timers.insert((self.deadline, self.id), waker.clone()));
     }
