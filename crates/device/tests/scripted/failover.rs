@@ -46,6 +46,28 @@ fn a_server_that_only_talks_is_left_too() {
 }
 
 #[test]
+fn a_device_that_is_slow_to_store_its_cuts_does_not_blame_its_server_for_that_time() {
+    let store_slowly = |is_noted: bool| {
+        let (mut bench, time) = (Bench::online(), Duration::from_secs(2));
+        bench.commit(|tx| tx.add(home(), "n", 1)).unwrap();
+        for page in 0..8 {
+            bench.cut(&[], vec![(FIRST_SHAPE, vec![register(&format!("row{page}"), "x")])]);
+            bench.now = bench.now + time;
+            if is_noted {
+                bench.replica.note_time_storing(bench.now, time);
+            }
+        }
+        bench
+    };
+    assert!(!store_slowly(false).is_connected());
+    let mut bench = store_slowly(true);
+    bench.idle_ms(400);
+    assert!(bench.is_connected());
+    bench.idle_ms(900);
+    assert!(!bench.is_connected(), "it gave no receipt");
+}
+
+#[test]
 fn a_busy_server_is_waited_for_as_long_as_it_says_so() {
     let mut bench = Bench::online();
     bench.commit(|tx| tx.add(home(), "n", 1)).unwrap();

@@ -275,6 +275,7 @@ mod tests {
             "season-web",
             "slow-disks",
             "doors-open",
+            "stalled-gates",
             "region-cut",
             "region-down",
             "dark-gates",
