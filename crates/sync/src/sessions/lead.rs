@@ -30,10 +30,10 @@ struct Move {
 
 impl Sessions {
     /// Call it at every tick. Returns how busy the store is, if its neighbours are to be told.
-    pub fn note_load(&mut self, current: &Current) -> Option<u8> {
+    pub fn note_load(&mut self, is_starved: bool, current: &Current) -> Option<u8> {
         // Before format 36 it cannot know how the others are, and so never counts as full.
         let percent = if current.format() >= Format::V36 { self.credit.load.percent() } else { 0 };
-        self.loads.note_own(percent, current.now)
+        self.loads.note_own(percent, is_starved, current.now)
     }
 
     /// Tells devices of a better host. `leaders` has each seam's leader, where this server knows of one.

@@ -5,6 +5,9 @@
 //! a host with less to do, and devices gather at their leader only while that has *room*. A sale from another host takes one
 //! more beat to the gates, which is less than it would wait in a full store.
 //!
+//! A server that others keep from its cores is slow however little it does. So while it is starved beside a neighbour, it counts
+//! as wholly full, and sends all its devices away.
+//!
 //! The figures lag by about a second. So devices move at a pace that falls with the reason for it, and none moves while
 //! its leader is between having room and being full. None of this bears on safety: a device may use any of its hosts.
 
@@ -32,6 +35,7 @@ const WORD_LASTS: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Loads {
     own_percent: u8,
+    is_starved: bool,
     /// When it last had room.
     had_room_at: Moment,
     /// What each neighbour has lately said, and when.
@@ -40,13 +44,14 @@ pub struct Loads {
 
 impl Loads {
     /// Call it at every tick. Returns what to tell the neighbours, if anything.
-    pub(super) fn note_own(&mut self, percent: u8, now: Moment) -> Option<u8> {
-        self.own_percent = percent.min(100);
+    pub(super) fn note_own(&mut self, percent: u8, is_starved: bool, now: Moment) -> Option<u8> {
+        self.is_starved = is_starved;
+        self.own_percent = if is_starved { 100 } else { percent.min(100) };
         if percent < ROOM_PERCENT_MAX {
             self.had_room_at = now;
         }
         self.peers.retain(|_, &mut (at, _)| now - at <= WORD_LASTS);
-        (percent >= TOLD_PERCENT_MIN).then_some(percent)
+        (self.own_percent >= TOLD_PERCENT_MIN).then_some(self.own_percent)
     }
 
     pub fn hear(&mut self, peer: ServerId, percent: u8, now: Moment) {
@@ -75,6 +80,9 @@ impl Loads {
     ) -> Option<(ServerId, usize)> {
         let host = hosts.min_by_key(|&host| self.of(host))?;
         let gap = self.own_percent.saturating_sub(self.of(host));
+        if self.is_starved {
+            return (gap >= GAP_PERCENT_MIN).then_some((host, MOVES_PER_TICK_MAX));
+        }
         let is_due = self.own_percent >= FULL_PERCENT_MIN
             && now - self.had_room_at >= PATIENCE
             && gap >= GAP_PERCENT_MIN.max((100 - self.own_percent) / SPARE_TIME_PER_GAP_MAX)
@@ -84,5 +92,24 @@ impl Loads {
 
     fn of(&self, peer: ServerId) -> u8 {
         self.peers.get(&peer).map_or(0, |&(_, percent)| percent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_starved_server_sends_its_devices_to_a_busier_host_at_once_and_is_sent_none() {
+        let (now, starved, busy) = (Moment::default(), ServerId(1), ServerId(2));
+        let (mut at_starved, mut at_busy) = (Loads::default(), Loads::default());
+        at_starved.hear(busy, at_busy.note_own(75, false, now).unwrap(), now);
+        at_starved.note_own(45, false, now);
+        assert_eq!(at_starved.relief([busy].into_iter(), 10, now), None);
+
+        let word = at_starved.note_own(45, true, now).unwrap();
+        assert_eq!(at_starved.relief([busy].into_iter(), 10, now), Some((busy, MOVES_PER_TICK_MAX)));
+        at_busy.hear(starved, word, now + PATIENCE);
+        assert_eq!(at_busy.relief([starved].into_iter(), 1000, now + PATIENCE), None);
     }
 }
