@@ -5,8 +5,8 @@
 //! a host with less to do, and devices gather at their leader only while that has *room*. A sale from another host takes one
 //! more beat to the gates, which is less than it would wait in a full store.
 //!
-//! A server that others keep from its cores is slow however little it does. So while it is starved beside a neighbour, it counts
-//! as wholly full, and sends all its devices away.
+//! A server that others keep from its cores is slower than a full one, however little it does. So while it is starved beside a
+//! neighbour, its devices follow their lead whether or not that has room, and it calls itself full so that none is sent back.
 //!
 //! The figures lag by about a second. So devices move at a pace that falls with the reason for it, and none moves while
 //! its leader is between having room and being full. None of this bears on safety: a device may use any of its hosts.
@@ -46,12 +46,12 @@ impl Loads {
     /// Call it at every tick. Returns what to tell the neighbours, if anything.
     pub(super) fn note_own(&mut self, percent: u8, is_starved: bool, now: Moment) -> Option<u8> {
         self.is_starved = is_starved;
-        self.own_percent = if is_starved { 100 } else { percent.min(100) };
+        self.own_percent = percent.min(100);
         if percent < ROOM_PERCENT_MAX {
             self.had_room_at = now;
         }
         self.peers.retain(|_, &mut (at, _)| now - at <= WORD_LASTS);
-        (self.own_percent >= TOLD_PERCENT_MIN).then_some(self.own_percent)
+        if is_starved { Some(100) } else { (percent >= TOLD_PERCENT_MIN).then_some(percent) }
     }
 
     pub fn hear(&mut self, peer: ServerId, percent: u8, now: Moment) {
@@ -66,6 +66,9 @@ impl Loads {
 
     /// How many devices may go to their leader in this tick.
     pub(super) fn room_at(&self, leader: ServerId) -> usize {
+        if self.is_starved {
+            return MOVES_PER_TICK_MAX;
+        }
         let room = ROOM_PERCENT_MAX.saturating_sub(self.of(leader));
         let room = if fail_point!("devices-return-to-a-full-server") { ROOM_PERCENT_MAX } else { room };
         (MOVES_PER_TICK_MAX * usize::from(room)).div_ceil(ROOM_PERCENT_MAX.into())
@@ -80,9 +83,6 @@ impl Loads {
     ) -> Option<(ServerId, usize)> {
         let host = hosts.min_by_key(|&host| self.of(host))?;
         let gap = self.own_percent.saturating_sub(self.of(host));
-        if self.is_starved {
-            return (gap >= GAP_PERCENT_MIN).then_some((host, MOVES_PER_TICK_MAX));
-        }
         let is_due = self.own_percent >= FULL_PERCENT_MIN
             && now - self.had_room_at >= PATIENCE
             && gap >= GAP_PERCENT_MIN.max((100 - self.own_percent) / SPARE_TIME_PER_GAP_MAX)
@@ -100,16 +100,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_starved_server_sends_its_devices_to_a_busier_host_at_once_and_is_sent_none() {
-        let (now, starved, busy) = (Moment::default(), ServerId(1), ServerId(2));
-        let (mut at_starved, mut at_busy) = (Loads::default(), Loads::default());
-        at_starved.hear(busy, at_busy.note_own(75, false, now).unwrap(), now);
-        at_starved.note_own(45, false, now);
-        assert_eq!(at_starved.relief([busy].into_iter(), 10, now), None);
-
-        let word = at_starved.note_own(45, true, now).unwrap();
-        assert_eq!(at_starved.relief([busy].into_iter(), 10, now), Some((busy, MOVES_PER_TICK_MAX)));
-        at_busy.hear(starved, word, now + PATIENCE);
-        assert_eq!(at_busy.relief([starved].into_iter(), 1000, now + PATIENCE), None);
+    fn devices_leave_a_starved_server_for_a_full_leader_and_are_not_sent_back() {
+        let (now, starved, leader) = (Moment::default() + PATIENCE, ServerId(1), ServerId(2));
+        let (mut at_starved, mut at_leader) = (Loads::default(), Loads::default());
+        at_starved.hear(leader, at_leader.note_own(80, false, now).unwrap(), now);
+        let outcomes = [false, true].map(|is_starved| {
+            at_leader.hear(starved, at_starved.note_own(45, is_starved, now).unwrap(), now);
+            (at_starved.room_at(leader), at_leader.relief([starved].into_iter(), 1000, now).is_some())
+        });
+        assert_eq!(outcomes, [(0, true), (MOVES_PER_TICK_MAX, false)]);
     }
 }
