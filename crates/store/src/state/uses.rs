@@ -168,6 +168,13 @@ impl State {
         Ok(groups)
     }
 
+    /// Whether [`Self::after_word_of_absent_rights`] may add anything for a use of the right in `row`.
+    pub fn may_need_word(&self, row: &Row, units: &Units) -> bool {
+        self.incarnation.is_restored()
+            || row.versions.is_empty()
+            || Return::sale_of_returned(row, units).is_some()
+    }
+
     /// Word of a sale that a seam would not hear of in time otherwise, and that seam.
     ///
     /// The lender must hear if it has taken the units back. And after a restore it is the item's keeper that has them, frozen.

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use seamline_cluster::Current;
 use seamline_core::limits::MERGE_USED_RUNS_MAX;
 use seamline_core::rights::{GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
@@ -33,7 +34,7 @@ const UNKNOWN_RIGHT_BYTES: usize = 128 << 10;
 #[derive(Default)]
 pub(super) struct Uses {
     /// What each right will show once they are merged, and how many groups the session had uploaded with the last.
-    coming: BTreeMap<String, (Usage, u64)>,
+    coming: HashMap<String, (Usage, u64)>,
     uploaded: u64,
     received: u64,
     /// Whether they go into quarantine, so that no right shows them.
@@ -50,6 +51,8 @@ pub(super) struct Uses {
 pub(super) enum Checked {
     /// With why each of its rights that is not here is absent, by key.
     Passed(BTreeMap<String, Absence>),
+    /// Its rights are all here, and no seam needs word of its uses. So they need not be read again.
+    Plain,
     /// It must be called again, in another turn.
     Paused,
     /// The group must go into quarantine, and be checked for that.
@@ -62,6 +65,7 @@ struct Check {
     /// How many edits have passed, and the rights that they use.
     edits: usize,
     used: BTreeSet<String>,
+    may_need_word: bool,
     absent: BTreeMap<String, Absence>,
     granted: GrantedRuns,
     /// Those that the group itself names. Its library has counted at least these.
@@ -207,7 +211,7 @@ impl Uses {
                 _ => {}
             }
         }
-        Ok(Checked::Passed(check.absent))
+        Ok(if check.may_need_word { Checked::Passed(check.absent) } else { Checked::Plain })
     }
 
     /// Returns how many runs of units the right was granted in, unless the use is doubted.
@@ -221,6 +225,7 @@ impl Uses {
     ) -> Result<Option<usize>, Trouble> {
         let (identity, is_from_before) = (claimant.identity, may_be_lost(key, current.topology.incarnation));
         let row = current.state.row(identity.home, key)?;
+        check.may_need_word |= current.state.may_need_word(&row, units);
         let right = row.value().map(|value| codec::decode::<Right>(value));
         let right = right.transpose().map_err(Volume::State.damaged())?;
         let sizes = match &right {
