@@ -132,13 +132,15 @@ impl Sessions {
 
     /// Takes that back if the session is of a copy from before the move. Call it at each upload too, since that may have called first.
     pub(super) fn note_unmoved_copy(&mut self, id: SessionId, current: &Current) -> Result<()> {
-        let (Session { identity, report, .. }, scope) = (&self.sessions[&id], current.topology.root);
-        if report.has_moved || is_courier(id) || !current.state.hosts(scope) {
+        let session = self.sessions.get_mut(&id).expect("only a session calls or uploads");
+        let (Session { identity, report, is_known_unmoved, .. }, scope) = (session, current.topology.root);
+        if *is_known_unmoved || report.has_moved || is_courier(id) || !current.state.hosts(scope) {
             return Ok(());
         }
         let key = format!("{MOVED_PREFIX}{}", identity.device);
         let replaces = current.state.row(scope, &key)?.dots();
         if replaces.is_empty() {
+            *is_known_unmoved = true;
             return Ok(());
         }
         // A backup may show it as moved. So it counts as one more device, which whoever sees its edits will report.
