@@ -54,18 +54,17 @@ pub(super) struct Refunds {
 
 impl Refunds {
     /// Notes the refunds that no cut will bring: those that a scope had when this server started, or came to host it.
-    pub fn follow_scopes(
+    pub fn follow_scopes<Scopes: Iterator<Item = Scope>>(
         &mut self,
         now: Moment,
-        hosted: impl Iterator<Item = Scope>,
+        hosted: impl Fn() -> Scopes,
         scan: impl Fn(Scope, &str) -> Result<Option<Vec<(String, Row)>>>,
     ) -> Result<()> {
-        let hosted = Vec::from_iter(hosted);
-        if hosted == self.followed {
+        if hosted().eq(self.followed.iter().copied()) {
             return Ok(());
         }
         let known = std::mem::take(&mut self.followed);
-        for scope in hosted {
+        for scope in hosted() {
             if !known.contains(&scope) {
                 let found = scan(scope, REFUND_PREFIX)?.zip(scan(scope, CHECKED_REFUND_PREFIX)?);
                 let Some((unchecked, checked)) = found else { continue };
