@@ -64,6 +64,17 @@ pub fn correct(edits: &mut [Edit], dot: Dot, writer: &Identity) -> bool {
     was_false
 }
 
+/// Whether [`correct`] would leave a group as it is.
+pub fn are_true(edits: &[Edit], dot: Dot, writer: &Identity) -> bool {
+    let (mark, mut true_byline) = (mark(dot), None);
+    edits.iter().all(|edit| match &edit.op {
+        Op::Write { value, .. } if value.starts_with(&mark) => {
+            value.starts_with(true_byline.get_or_insert_with(|| codec::encode(&Byline::new(dot, writer))))
+        }
+        _ => true,
+    })
+}
+
 /// As it is encoded: its length, and seven bytes. It goes by as much of the group's number as a version's name has.
 fn mark(Dot { writer, sequence }: Dot) -> [u8; 8] {
     const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -88,7 +99,8 @@ mod tests {
         let merged = |value: Vec<u8>| {
             let op = Op::Write { replaces: Vec::new(), value: value.into() };
             let mut edits = [Edit { scope: home, key: "key".into(), op }];
-            let was_false = correct(&mut edits, dot(1), &thief);
+            let was_false = !are_true(&edits, dot(1), &thief);
+            assert_eq!(correct(&mut edits, dot(1), &thief), was_false);
             let Op::Write { value, .. } = edits[0].op.clone() else { unreachable!("it is still a write") };
             (
                 was_false,

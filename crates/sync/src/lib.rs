@@ -22,6 +22,6 @@ pub use access::{
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, SummaryJob, SummaryJobs, read_page, read_page_in, read_page_of};
 pub use sessions::{
-    CanvassMessage, Contact, Legs, Peers, Presence, Referral, Sessions, Span, TimingSlot, WrongClock,
-    is_in_a_hurry,
+    CanvassMessage, Contact, Incoming, Legs, Peers, Presence, Referral, Sessions, Span, TimingSlot,
+    WrongClock, is_in_a_hurry,
 };

@@ -55,9 +55,9 @@ impl ColdClaims {
         event: Event,
         warming: impl FnOnce(SessionId, &[Claim]) -> Option<Warming>,
     ) -> [Option<Event>; 2] {
-        use ToServer::{Applied, Claims, Heartbeat, Timings, Upload};
+        use ToServer::{Applied, Claims, Heartbeat, Timings};
         match event {
-            Event::Device(_, Upload(_) | Applied(_) | Heartbeat | Timings(_)) => [None, Some(event)],
+            Event::Device(_, Applied(_) | Heartbeat | Timings(_)) => [None, Some(event)],
             Event::Device(session, _) | Event::Disconnected(session)
                 if self.waiting.contains_key(&session) =>
             {

@@ -115,7 +115,7 @@ impl StorePart {
         claims: &[seamline_core::rights::Claim],
     ) -> Option<seamline_store::disk::Warming> {
         use seamline_core::rights::{Item, Slice};
-        let (home, root) = (self.sessions.home_of(session)?, self.topology().root);
+        let (home, root) = (self.sessions.identity_of(session)?.home, self.topology().root);
         let items = claims.iter().map(|claim| (claim.scope, Item::key(&claim.item)));
         let dealt = claims.iter().filter(|claim| claim.scope == root);
         let slices = dealt.map(|claim| (home, Item::key(&Slice::name(root, &claim.item))));

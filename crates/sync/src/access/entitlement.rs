@@ -190,6 +190,13 @@ impl Entitlement {
         &self.lost_editions
     }
 
+    /// Whether the current edition of its role is the only one that the device can have known.
+    pub fn knows_one_edition(&self, identity: &Identity, current: &Current) -> bool {
+        self.lost_editions.is_empty()
+            && current.topology.roles.editions_since(identity.role, self.presented.issuance.edition).len()
+                <= 1
+    }
+
     /// Checks that an edition which the device can have known lets it replace a row of its app's in its home.
     pub fn check_change(&self, identity: &Identity, key: &str, current: &Current) -> Result<(), Forbidden> {
         if key::is_system(key) {

@@ -68,12 +68,9 @@ impl Cost {
         Self::of_top_up(top_up).time + DECISION
     }
 
-    /// Of as much as can be told from the message alone.
-    pub fn of_message(message: &ToServer) -> Self {
+    /// Of as much as can be told from the message alone, apart from an upload's groups.
+    pub fn of_message_without_groups(message: &ToServer) -> Self {
         let content = match message {
-            ToServer::Upload(upload) => {
-                upload.groups.iter().map(|edits| Self::of_group(edits)).fold(Self::default(), Add::add)
-            }
             ToServer::Hello(hello) => {
                 Self::of_time(hello.runs.len() * LOOKUP_NS + (hello.shapes.len() + 1) * SHAPE_NS)
                     + Self::of_bytes(codec::encoded_len(hello))
@@ -105,7 +102,8 @@ impl Cost {
             ToServer::CheckIn(check_in) => Self::of_time((1 + check_in.revocations.len()) * CHECK_IN_NS),
             ToServer::AskLease(ask) => Self::of_time(LOOKUP_NS + ask.shortages.len() * SEAT_NS),
             ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
-            ToServer::Applied(_)
+            ToServer::Upload(_)
+            | ToServer::Applied(_)
             | ToServer::Heartbeat
             | ToServer::Ping
             | ToServer::Cancel(..)

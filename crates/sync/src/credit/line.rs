@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use seamline_cluster::SessionId;
 use seamline_core::limits::UPLOAD_GROUPS_UNASKED;
-use seamline_core::protocol::{ToServer, Upload};
+use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, ClaimId, StockChange, Supply, TopUp, Want};
 use seamline_core::{DeviceId, Moment};
 
 use super::Cost;
+use crate::sessions::Incoming;
 
 /// The most that is live: a few sales, or a basket's claims.
 const LIVE_TIME_MAX: Duration = Duration::from_micros(500);
@@ -58,7 +59,7 @@ pub(super) struct Line {
 }
 
 struct Waiting {
-    message: ToServer,
+    message: Incoming,
     bytes: usize,
     arrived_at: Moment,
 }
@@ -113,11 +114,11 @@ impl Line {
     }
 
     pub fn starts_with_claims(&self) -> bool {
-        self.messages.front().is_some_and(|it| matches!(it.message, ToServer::Claims(_)))
+        self.messages.front().is_some_and(|it| matches!(*it.message, ToServer::Claims(_)))
     }
 
     pub fn size(&self, traffic: Traffic) -> Size {
-        let is_greeting = self.messages.front().is_some_and(|it| matches!(it.message, ToServer::Hello(_)));
+        let is_greeting = self.messages.front().is_some_and(|it| matches!(*it.message, ToServer::Hello(_)));
         if traffic != Traffic::Restocking && !is_greeting && self.backlog == 0 && self.price <= LIVE_TIME_MAX
         {
             Size::Live(self.price)
@@ -127,7 +128,7 @@ impl Line {
     }
 
     pub fn groups(&self) -> usize {
-        let groups = |waiting: &Waiting| match &waiting.message {
+        let groups = |waiting: &Waiting| match &*waiting.message {
             ToServer::Upload(upload) => upload.groups.len(),
             _ => 0,
         };
@@ -135,40 +136,39 @@ impl Line {
     }
 
     pub fn claims(&self) -> usize {
-        let claims = |waiting: &Waiting| match &waiting.message {
+        let claims = |waiting: &Waiting| match &*waiting.message {
             ToServer::Claims(claims) => claims.len(),
             _ => 0,
         };
         self.messages.iter().map(claims).sum()
     }
 
-    pub fn push(&mut self, mut message: ToServer, now: Moment) -> Result<(), Flooded> {
+    pub fn push(&mut self, mut message: Incoming, now: Moment) -> Result<(), Flooded> {
         let is_restocking = Traffic::of(&message) == Traffic::Restocking;
         if is_restocking && !retain_asked(&mut message, |id| self.asked.insert(id)) {
             return Ok(());
         }
-        let cost = Cost::of_message(&message);
+        let cost = message.cost();
         let bytes = memory_bytes(&message, cost);
         if self.bytes + bytes > LINE_BYTES_MAX {
             return Err(Flooded);
         }
         self.bytes += bytes;
         self.price += cost.price(&message);
-        match (self.messages.back_mut(), message) {
-            (
-                Some(Waiting { message: ToServer::Upload(last), bytes: last_bytes, .. }),
-                ToServer::Upload(next),
-            ) if fit_one_turn(last, &next) => {
-                last.groups.extend(next.groups);
-                *last_bytes += bytes;
-            }
-            (_, message) => self.messages.push_back(Waiting { message, bytes, arrived_at: now }),
+        if let Some(last) = self.messages.back_mut() {
+            // A turn takes one message, and a till that falls behind sends one for each sale.
+            let Some(unjoined) = last.message.join_upload(message, TURN_GROUPS_MAX) else {
+                last.bytes += bytes;
+                return Ok(());
+            };
+            message = unjoined;
         }
+        self.messages.push_back(Waiting { message, bytes, arrived_at: now });
         Ok(())
     }
 
-    pub fn put_back(&mut self, message: ToServer, arrived_at: Moment) {
-        let cost = Cost::of_message(&message);
+    pub fn put_back(&mut self, message: Incoming, arrived_at: Moment) {
+        let cost = message.cost();
         let bytes = memory_bytes(&message, cost);
         self.bytes += bytes;
         self.price += cost.price(&message);
@@ -176,13 +176,13 @@ impl Line {
     }
 
     /// One turn's part of the first message that is still of use, with its cost and when it came.
-    pub fn take(&mut self, now: Moment) -> Option<(ToServer, Cost, Moment)> {
+    pub fn take(&mut self, now: Moment) -> Option<(Incoming, Cost, Moment)> {
         loop {
             let Waiting { mut message, bytes, arrived_at } = self.messages.pop_front()?;
             let is_expired = |claim: &Claim| claim.time_left <= now - arrived_at;
-            let is_of_use = !matches!(&message, ToServer::Claims(claims) if are_all(claims, is_expired));
+            let is_of_use = !matches!(&*message, ToServer::Claims(claims) if are_all(claims, is_expired));
             let rest = if is_of_use { split_turn(&mut message) } else { None };
-            let cost = Cost::of_message(&message);
+            let cost = message.cost();
             self.bytes -= bytes;
             if let Some(rest) = rest {
                 let bytes = bytes.saturating_sub(memory_bytes(&message, cost));
@@ -195,7 +195,7 @@ impl Line {
                 self.asked.remove(&id);
                 true
             });
-            if let ToServer::Claims(claims) = &mut message {
+            if let Some(ToServer::Claims(claims)) = message.request_mut() {
                 claims.iter_mut().for_each(|it| it.time_left = it.time_left.saturating_sub(now - arrived_at));
             }
             if is_of_use {
@@ -205,10 +205,10 @@ impl Line {
     }
 
     /// Takes the top-up for a claim's item out of its turn, if there is one near the front.
-    pub fn take_top_up(&mut self, claim: &Claim) -> Option<(ToServer, Cost, Moment)> {
+    pub fn take_top_up(&mut self, claim: &Claim) -> Option<(Incoming, Cost, Moment)> {
         let (index, place) = self.find_top_up(claim)?;
-        let Waiting { message: ToServer::TopUps(top_ups), bytes, arrived_at } = &mut self.messages[index]
-        else {
+        let Waiting { message, bytes, arrived_at } = &mut self.messages[index];
+        let Some(ToServer::TopUps(top_ups)) = message.request_mut() else {
             unreachable!("that is where it was found")
         };
         let (top_up, arrived_at) = (top_ups.remove(place), *arrived_at);
@@ -219,27 +219,20 @@ impl Line {
         self.asked.remove(&top_up.id);
         let price = if self.is_empty() { self.price } else { Cost::price_of_top_up(&top_up) };
         self.price = self.price.saturating_sub(price);
-        let message = ToServer::TopUps(vec![top_up]);
-        let cost = Cost::of_message(&message);
+        let message = Incoming::from(ToServer::TopUps(vec![top_up]));
+        let cost = message.cost();
         Some((message, cost, arrived_at))
     }
 
     /// Which message it is in, and where in that.
     fn find_top_up(&self, claim: &Claim) -> Option<(usize, usize)> {
         let places = self.messages.iter().take(SEARCHED_MAX).enumerate().flat_map(|(index, waiting)| {
-            let top_ups = if let ToServer::TopUps(top_ups) = &waiting.message { &top_ups[..] } else { &[] };
+            let top_ups = if let ToServer::TopUps(top_ups) = &*waiting.message { &top_ups[..] } else { &[] };
             top_ups.iter().enumerate().map(move |(place, top_up)| ((index, place), top_up))
         });
         let is_for_it = |top_up: &TopUp| top_up.scope == claim.scope && top_up.item == claim.item;
         places.take(SEARCHED_MAX).find(|(_, top_up)| is_for_it(top_up)).map(|(place, _)| place)
     }
-}
-
-/// Whether two uploads can be joined. A turn takes one message, and a till that falls behind sends one for each sale.
-fn fit_one_turn(last: &Upload, next: &Upload) -> bool {
-    last.run == next.run
-        && last.first.checked_add(last.groups.len() as u64) == Some(next.first)
-        && last.groups.len() + next.groups.len() <= TURN_GROUPS_MAX
 }
 
 /// False if there are none. An empty message is judged like any other, and a barred device is sent away for it.
@@ -248,13 +241,13 @@ fn are_all(claims: &[Claim], is_so: impl Fn(&Claim) -> bool) -> bool {
 }
 
 /// Keeps some of a message's claims or top-ups, and returns whether any are left.
-fn retain_asked(message: &mut ToServer, mut keep: impl FnMut(ClaimId) -> bool) -> bool {
-    match message {
-        ToServer::Claims(claims) => {
+fn retain_asked(message: &mut Incoming, mut keep: impl FnMut(ClaimId) -> bool) -> bool {
+    match message.request_mut() {
+        Some(ToServer::Claims(claims)) => {
             claims.retain(|claim| keep(claim.id));
             !claims.is_empty()
         }
-        ToServer::TopUps(top_ups) => {
+        Some(ToServer::TopUps(top_ups)) => {
             top_ups.retain(|top_up| keep(top_up.id));
             !top_ups.is_empty()
         }
@@ -263,24 +256,23 @@ fn retain_asked(message: &mut ToServer, mut keep: impl FnMut(ClaimId) -> bool) -
 }
 
 /// Leaves one turn's groups, claims or top-ups in a message, and returns the rest.
-fn split_turn(message: &mut ToServer) -> Option<ToServer> {
-    match message {
-        ToServer::Upload(Upload { run, first, groups }) => {
-            let count = turn_length(groups.iter().take(TURN_GROUPS_MAX).map(|it| Cost::of_group(it).time));
-            let (first, groups) = (first.saturating_add(count as u64), groups.split_off(count));
-            (!groups.is_empty()).then_some(ToServer::Upload(Upload { run: *run, first, groups }))
-        }
+fn split_turn(message: &mut Incoming) -> Option<Incoming> {
+    let Some(request) = message.request_mut() else {
+        let count = turn_length(message.group_costs().take(TURN_GROUPS_MAX).map(|cost| cost.time));
+        return message.split_upload(count);
+    };
+    match request {
         ToServer::Claims(claims) => {
             let count = turn_length(claims.iter().map(Cost::price_of_claim));
             // A basket is judged whole, so a turn ends before the one that it would cut, unless that is its first.
             let cut = claims.get(count).map(|claim| claim.basket);
             let whole = claims[..count].iter().rposition(|claim| Some(claim.basket) != cut);
             let rest = claims.split_off(whole.map_or(count, |last| last + 1));
-            (!rest.is_empty()).then_some(ToServer::Claims(rest))
+            (!rest.is_empty()).then(|| ToServer::Claims(rest).into())
         }
         ToServer::TopUps(top_ups) => {
             let rest = top_ups.split_off(turn_length(top_ups.iter().map(Cost::price_of_top_up)));
-            (!rest.is_empty()).then_some(ToServer::TopUps(rest))
+            (!rest.is_empty()).then(|| ToServer::TopUps(rest).into())
         }
         _ => None,
     }
@@ -298,8 +290,8 @@ fn turn_length(prices: impl Iterator<Item = Duration>) -> usize {
 }
 
 /// About how much memory a message takes.
-fn memory_bytes(message: &ToServer, cost: Cost) -> usize {
-    (cost.bytes + lists_bytes(message) / 4).max(MESSAGE_BYTES_MIN)
+fn memory_bytes(message: &Incoming, cost: Cost) -> usize {
+    (cost.bytes + (lists_bytes(message) + message.notes_bytes()) / 4).max(MESSAGE_BYTES_MIN)
 }
 
 /// What a message's lists take in memory, which can be many times what they took on the wire.

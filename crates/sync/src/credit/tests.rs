@@ -46,7 +46,7 @@ fn drain(credit: &mut Credit, message: ToServer) -> Vec<Moment> {
     let mut now = START;
     loop {
         while let Some(Admitted { message, work, .. }) = credit.take_bulk(now) {
-            let ToServer::Upload(upload) = message else { unreachable!() };
+            let ToServer::Upload(upload) = &*message else { unreachable!() };
             assert_eq!(upload.first, times.len() as u64 + 1);
             times.extend(upload.groups.iter().map(|_| now));
             credit.repay(work);
@@ -144,7 +144,7 @@ fn drain_amid_top_ups(backlogs: [usize; 2]) -> Vec<(u64, Duration, u64)> {
         merging.pop_front().unwrap().into_iter().for_each(|work| credit.repay(work));
         merging.push_back(Vec::new());
         for Admitted { session, message, work, .. } in take_all(&mut credit, now) {
-            if matches!(message, ToServer::Upload(_)) {
+            if matches!(*message, ToServer::Upload(_)) {
                 merging[2].push(work);
                 turns.push((session.0, now - START, top_ups));
             } else {
@@ -215,7 +215,7 @@ fn sales_that_were_sent_one_at_a_time_share_turns_unless_there_is_a_gap() {
         assert!(!is_live(&mut credit, 1, ToServer::Upload(Upload { first, ..sale.clone() })));
     }
     let serve = || credit.take_bulk(START).inspect(|it| credit.repay(it.work));
-    let turns = std::iter::from_fn(serve).map(|it| match it.message {
+    let turns = std::iter::from_fn(serve).map(|it| match &*it.message {
         ToServer::Upload(upload) => (upload.first, upload.groups.len()),
         _ => unreachable!(),
     });
@@ -281,7 +281,7 @@ fn a_customers_claim_takes_along_the_top_up_that_would_have_saved_it() {
     for (id, taken_along) in [(3, vec![ToServer::TopUps(vec![top_up(2, "beer")])]), (4, vec![])] {
         let claim = Claim::new(ClaimId(id), scope, "beer", Want::Count(1));
         assert!(is_live(&mut credit, 1, ToServer::Claims(vec![claim])));
-        assert!(take_all(&mut credit, START).into_iter().map(|it| it.message).eq(taken_along));
+        assert!(take_all(&mut credit, START).into_iter().map(|it| it.message.clone()).eq(taken_along));
     }
 }
 
@@ -318,7 +318,8 @@ fn pending(baskets: std::ops::Range<u64>) -> ToServer {
 }
 
 fn claims_in(admitted: Vec<Admitted>) -> Vec<Vec<Claim>> {
-    let claims = |it: Admitted| if let ToServer::Claims(claims) = it.message { claims } else { Vec::new() };
+    let claims =
+        |it: Admitted| if let ToServer::Claims(claims) = &*it.message { claims.clone() } else { Vec::new() };
     admitted.into_iter().map(claims).collect()
 }
 

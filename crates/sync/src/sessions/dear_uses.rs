@@ -70,7 +70,11 @@ impl Home {
         uploads.open(session, &[WriterId::of_run(self.till.device, run)], 0, None);
         let (device, upload) = ((&self.till, &mut entitlement), Upload { run, first: 1, groups });
         let outbox = &mut Outbox::default();
-        assert!(uploads.admit(session, device, upload, Default::default(), &current, outbox).is_ok());
+        assert!(
+            uploads
+                .admit(session, device, (upload, Default::default()), Default::default(), &current, outbox)
+                .is_ok()
+        );
         uploads.take(usize::MAX)
     }
 }
@@ -145,7 +149,11 @@ fn sales_on_lost_rights_that_have_seals_are_not_held_back_as_those_on_made_up_on
     };
     let upload = Upload { run, first: 1, groups: (1..=SALES).map(sealed_sale).collect() };
     let (device, outbox) = ((&home.till, &mut entitlement), &mut Outbox::default());
-    assert!(uploads.admit(session, device, upload, Default::default(), &current, outbox).is_ok());
+    assert!(
+        uploads
+            .admit(session, device, (upload, Default::default()), Default::default(), &current, outbox)
+            .is_ok()
+    );
     let taken = uploads.take(usize::MAX).into_iter().filter(|group| group.dot.writer == writer);
     assert_eq!(taken.count(), SALES as usize, "one turn takes too few");
 }
@@ -168,7 +176,14 @@ fn quarantine_reads_a_groups_large_rights_over_several_turns_and_then_gives_one_
     while let Some(upload) = rest {
         assert!(outbox.actions.is_empty(), "it has a receipt too soon");
         let (device, read_bytes) = ((&home.till, &mut entitlement), home.state.meter.start());
-        let admitted = uploads.admit(session, device, upload, Default::default(), &current, &mut outbox);
+        let admitted = uploads.admit(
+            session,
+            device,
+            (upload, Default::default()),
+            Default::default(),
+            &current,
+            &mut outbox,
+        );
         rest = admitted.ok().expect("quarantine takes it").1;
         assert!(read_bytes() < bytes_max, "one turn reads them all");
         assert_eq!(uploads.take(usize::MAX).len(), usize::from(rest.is_none()));
