@@ -1,7 +1,7 @@
 //! Latency histograms and CPU time, for `/metrics`. They last as long as the process, across starts of its server.
 //!
 //! A sample is a few atomic additions, and a change of phase is one reading of the monotonic clock. Reading a thread's
-//! CPU clock is a system call, so that is done every few turns, and shared out among their phases. All else is done at a
+//! CPU clock is a system call, so that is done once a turn, and shared out among the turn's phases. All else is done at a
 //! scrape, on the admin port's thread.
 
 use std::fs;
@@ -21,9 +21,6 @@ const BUCKETS_S: [f64; 18] = [
     1e-4, 2.5e-4, 5e-4, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.15, 0.25, 0.5, 1., 2., 5., 10.,
 ];
 
-/// An idle store takes these in under half a second.
-const TURNS_PER_READING: u32 = 8;
-
 /// Clones count together.
 #[derive(Clone)]
 pub(crate) struct Meters {
@@ -37,12 +34,11 @@ pub(crate) struct Meters {
 /// The probe of a real server. It must stay on the thread that made it, since it reads that thread's clock.
 pub(super) struct ThreadProbe {
     waits: Vec<Histogram>,
-    /// Each with how long it has lasted since the last reading.
+    /// Each with how long it has lasted in this turn.
     phases: Vec<(Counter, Duration)>,
     phase: Phase,
     since_entry: Clock,
-    cpu_at_last_reading: Duration,
-    unread_turns: u32,
+    cpu_at_last_turn: Duration,
 }
 
 impl Default for Meters {
@@ -80,8 +76,7 @@ impl Meters {
                 .collect(),
             phase: Phase::Upkeep,
             since_entry: Clock::start(),
-            cpu_at_last_reading: thread_cpu(),
-            unread_turns: 0,
+            cpu_at_last_turn: thread_cpu(),
         }
     }
 
@@ -105,12 +100,8 @@ impl Meters {
 impl ThreadProbe {
     /// The thread sleeps in the inbox, so that phase is given whatever CPU time the others' lengths do not account for.
     fn end_turn(&mut self) {
-        self.unread_turns = (self.unread_turns + 1) % TURNS_PER_READING;
-        if self.unread_turns > 0 {
-            return;
-        }
-        let before = std::mem::replace(&mut self.cpu_at_last_reading, thread_cpu());
-        let cpu = self.cpu_at_last_reading.saturating_sub(before);
+        let before = std::mem::replace(&mut self.cpu_at_last_turn, thread_cpu());
+        let cpu = self.cpu_at_last_turn.saturating_sub(before);
         self.phases[Phase::Inbox as usize].1 = Duration::ZERO;
         let awake: Duration = self.phases.iter().map(|(_, lasted)| *lasted).sum();
         self.phases[Phase::Inbox as usize].1 = cpu.saturating_sub(awake);
