@@ -15,6 +15,7 @@ use seamline_device::{Device, Error, ReadsUnderWay, Scope};
 use seamline_tickets::Till;
 use serde_json::{Value, json};
 
+pub use self::store::scan_all;
 use super::failure::Failure;
 
 /// What goes under `ok` or under `error`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::codec;
-use seamline_device::{Entry, Error, Fetched, Scope, Shape, Spend, Transaction};
+use seamline_device::{Entry, Error, Fetched, Scope, Shape, Spend, Transaction, View};
 use seamline_platform::timer::Instant;
 use seamline_tickets::before_acting;
 use serde_json::json;
@@ -139,14 +139,15 @@ impl Commands {
     pub fn shape(&self, scope: Option<Scope>, prefix: String) -> Shape {
         Shape::new(self.scope(scope), prefix)
     }
+}
 
-    /// The rows of several shapes, from one state of the view.
-    pub fn scan_all(&self, shapes: &[Shape]) -> Result<Vec<Entry>, Error> {
-        self.device.read(|view| {
-            let scans = shapes.iter().map(|shape| view.scan(shape.scope, &shape.prefix));
-            Ok(scans.collect::<Result<Vec<_>, Error>>()?.into_iter().flatten().collect())
-        })
-    }
+/// The rows of several shapes, from one state of the view.
+pub fn scan_all<'a>(
+    view: &View<'_>,
+    shapes: impl IntoIterator<Item = &'a Shape>,
+) -> Result<Vec<Entry>, Error> {
+    let scans = shapes.into_iter().map(|shape| view.scan(shape.scope, &shape.prefix));
+    Ok(scans.collect::<Result<Vec<_>, Error>>()?.into_iter().flatten().collect())
 }
 
 fn parse_spend(token: &str) -> Result<Spend, Failure> {

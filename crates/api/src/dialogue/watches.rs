@@ -5,13 +5,13 @@ use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 use std::time::Duration;
 
-use seamline_device::{Changes, Entry, LiveQuery, Scope, Shape};
+use seamline_device::{Changes, Entry, Error, LiveQuery, Scope, Shape, View};
 use seamline_platform::task::{AbortHandle, spawn_local};
 use seamline_tickets::{Books, GateList, News, Newsreader, Parts, SaleName, Sample, lost_sales};
 use serde_json::{Value, json};
 
 use super::Dialogue;
-use crate::commands::{Reply, done};
+use crate::commands::{Reply, done, scan_all};
 use crate::failure::{Code, Failure};
 use crate::show;
 
@@ -67,7 +67,7 @@ impl Dialogue {
         let mut reader = Newsreader::default();
         let news = subject.news(&mut reader, &first);
         if initial != Some(false) {
-            self.output.send(self.event(id, &subject, &first, news).await?).await;
+            self.output.send(self.event(id, &subject, (&first, &[]), news).await?).await;
         }
         if let Some(watch) = self.watches.borrow_mut().get_mut(&asked) {
             let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query, reader));
@@ -137,8 +137,10 @@ impl Dialogue {
         mut reader: Newsreader,
     ) {
         loop {
-            let event = match query.next().await {
-                Ok(changes) => self.event(&id, &subject, &changes, subject.news(&mut reader, &changes)).await,
+            let event = match query.next_with(|changes, view| subject.rows_around(changes, view)).await {
+                Ok((changes, around)) => {
+                    self.event(&id, &subject, (&changes, &around), subject.news(&mut reader, &changes)).await
+                }
                 Err(error) => Err(error.into()),
             };
             match event {
@@ -155,7 +157,7 @@ impl Dialogue {
         &self,
         id: &Value,
         subject: &Subject,
-        Changes { reset, entries }: &Changes,
+        (Changes { reset, entries }, around): (&Changes, &[Entry]),
         news: Vec<(SaleName, News)>,
     ) -> Reply {
         self.commands.till.note_fetched(entries).await?;
@@ -163,15 +165,7 @@ impl Dialogue {
             Subject::Rows(..) => ("rows", show::rows(entries, false)),
             Subject::Gate(_) => ("gate", self.news(entries, news).await?),
             Subject::Orders(..) => ("orders", self.news(entries, news).await?),
-            Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
-            Subject::Audit(sample) => {
-                let sales: BTreeSet<_> = entries.iter().filter_map(Books::sale_of).collect();
-                // Namesakes share their shapes, which must be read once and not once for each.
-                let shapes =
-                    BTreeSet::from_iter(sales.iter().flat_map(|sale| sample.around(sale).all_books()));
-                let shapes = Vec::from_iter(shapes);
-                ("audit", audit(sample, &self.commands.scan_all(&shapes)?))
-            }
+            Subject::Audit(sample) => ("audit", audit(sample, if *reset { entries } else { around })),
         };
         (event["event"], event["watch"]) = (name.into(), id.clone());
         if *reset {
@@ -193,6 +187,15 @@ impl Dialogue {
 }
 
 impl Subject {
+    /// An audit's event has whole sales. It must read them in the delivery's own state: a later one may have an edit of one
+    /// of them, whose cause is in a sale that the delivery does not name.
+    fn rows_around(&self, changes: &Changes, view: &View<'_>) -> Result<Vec<Entry>, Error> {
+        let (Self::Audit(sample), false) = (self, changes.reset) else { return Ok(Vec::new()) };
+        let sales: BTreeSet<_> = changes.entries.iter().filter_map(Books::sale_of).collect();
+        // Namesakes share their shapes, which must be read once and not once for each.
+        scan_all(view, &BTreeSet::from_iter(sales.iter().flat_map(|sale| sample.around(sale).all_books())))
+    }
+
     fn news(&self, reader: &mut Newsreader, changes: &Changes) -> Vec<(SaleName, News)> {
         if matches!(self, Self::Gate(_) | Self::Orders(..)) { reader.read(changes) } else { Vec::new() }
     }

@@ -4,7 +4,7 @@ use seamline_core::Shape;
 use seamline_platform::task::yield_now;
 
 use super::Device;
-use crate::{Changes, Error, QueryId, QueryStep, Signal};
+use crate::{Changes, Error, QueryId, QueryStep, Signal, View};
 
 /// The rows under some prefixes, and then their changes. Dropping it leaves the shapes watched.
 #[derive(Debug)]
@@ -49,9 +49,17 @@ impl LiveQuery {
     /// Each delivery brings its consumer to one state of the view, never the middle of a group. Changes that
     /// were made while nobody asked are delivered together. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Result<Changes, Error> {
+        Ok(self.next_with(|_, _| Ok(())).await?.0)
+    }
+
+    /// Like [`Self::next`], and reads the very state of the view that the delivery leads to. A read afterwards may find a later one.
+    pub async fn next_with<T>(
+        &mut self,
+        read: impl Fn(&Changes, &View<'_>) -> Result<T, Error>,
+    ) -> Result<(Changes, T), Error> {
         loop {
-            if let Some(changes) = self.step().await? {
-                return Ok(changes);
+            if let Some(delivery) = self.step(&read).await? {
+                return Ok(delivery);
             }
         }
     }
@@ -71,7 +79,7 @@ impl LiveQuery {
     /// a reset, and only one that is whole ends at a state of the view.
     pub async fn next_part(&mut self) -> Result<Part, Error> {
         loop {
-            if let Some(changes) = self.step().await? {
+            if let Some((changes, ())) = self.step(|_, _| Ok(())).await? {
                 return Ok(Part { changes, is_whole: true });
             }
             if let Some(part) = self.take_part()? {
@@ -90,12 +98,22 @@ impl LiveQuery {
     }
 
     /// None while a delivery is being gathered.
-    async fn step(&mut self) -> Result<Option<Changes>, Error> {
-        let step = self.device.shared().until(Signal::Changed(self.id), |replica, _| {
-            Some(replica.step_query(self.id)).filter(|step| *step != Ok(QueryStep::Idle))
-        });
-        if let QueryStep::Ready(changes) = step.await?? {
-            return Ok(Some(self.deliver(changes)));
+    async fn step<T>(
+        &mut self,
+        read: impl Fn(&Changes, &View<'_>) -> Result<T, Error>,
+    ) -> Result<Option<(Changes, T)>, Error> {
+        let id = self.id;
+        let step =
+            self.device.shared().until(Signal::Changed(id), move |replica, _| match replica.step_query(id) {
+                Ok(QueryStep::Idle) => None,
+                Ok(QueryStep::Gathering) => Some(Ok(None)),
+                Ok(QueryStep::Ready(changes)) => {
+                    Some(read(&changes, &replica.view()).map(|found| Some((changes, found))))
+                }
+                Err(error) => Some(Err(error)),
+            });
+        if let Some((changes, found)) = step.await?? {
+            return Ok(Some((self.deliver(changes), found)));
         }
         yield_now().await;
         Ok(None)
