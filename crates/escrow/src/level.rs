@@ -72,8 +72,9 @@ pub(super) struct Plan {
 impl Reserve {
     /// A till's demand is lumpy, and a trim takes it two trips within the region.
     pub const OVER_TILLS: Self = Self { divisor: 5, refill_s: 0.5 };
-    /// A site has a reserve of its own, but may be across the backbone.
-    pub const OVER_SITES: Self = Self { divisor: 10, refill_s: 1.0 };
+    /// A site has a reserve of its own, so only the customers of the few that run out first come here. Whatever is left of
+    /// this one at an item's end is sold across the backbone.
+    pub const OVER_SITES: Self = Self { divisor: 10, refill_s: 0.15 };
 
     fn units(self, stock: u64, units_per_s: f64) -> u64 {
         let for_customers = (units_per_s * self.refill_s + RESERVE_UNITS_MIN) as u64;
