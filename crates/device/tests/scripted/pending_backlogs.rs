@@ -134,13 +134,54 @@ fn a_sale_that_is_put_off_keeps_only_its_own_place_from_the_others() {
 fn the_item_that_one_sale_was_declined_for_is_claimed_first_and_alone_by_the_next() {
     let mut bench = Bench::online();
     bench.go_offline();
-    (0..300).for_each(|sale| defer(&mut bench, &format!("sale-{sale}"), &["cap", "mug"]));
+    (0..256).for_each(|sale| defer(&mut bench, &format!("sale-{sale}"), &["cap", "mug"]));
     bench.connect();
     let claims = bench.claims();
+    defer(&mut bench, "later", &["cap", "mug"]);
     refuse(&mut bench, &claims[1], Refusal::SoldOut);
     settle_all(&mut bench);
     let next = bench.claim();
     assert_eq!(next.item, "mug");
     bench.grant(&next, 0..1);
     assert_eq!(bench.claim().item, "cap");
+}
+
+#[test]
+fn one_refusal_declines_all_the_sales_that_were_saved_before_it_was_asked_for() {
+    for reason in [Refusal::SoldOut, Refusal::NoneNow] {
+        let mut bench = Bench::online();
+        bench.go_offline();
+        (0..1000).for_each(|sale| defer(&mut bench, &format!("sale-{sale}"), &["cap", "mug"]));
+        bench.connect();
+        let (mut settled, mut refusals) = (Vec::new(), 0);
+        for _ in 0..50 {
+            let mugs = bench.claims().into_iter().filter(|claim| claim.item == "mug");
+            let refused = Vec::from_iter(mugs.map(|claim| (claim.id, reason)));
+            refusals += refused.len();
+            bench.receive(ToDevice::Refused(refused));
+            settled.extend(settle_all(&mut bench));
+            bench.idle_ms(100);
+        }
+        assert_eq!(settled.iter().filter(|(_, is_confirmed)| !is_confirmed).count(), 1000);
+        assert!(refusals <= 256, "{refusals} claims were refused as {reason}");
+    }
+}
+
+#[test]
+fn none_now_for_a_large_sale_declines_no_smaller_one() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    defer(&mut bench, "small", &["cap"]);
+    let needs = vec![Need::count(home(), "cap", 2)];
+    let pending = Pending { key: "large".into(), needs, intent: "".into() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    bench.connect();
+    let [small, large] = bench.claims().try_into().unwrap();
+    refuse(&mut bench, &small, Refusal::Unavailable);
+    refuse(&mut bench, &large, Refusal::NoneNow);
+    assert_eq!(settle_all(&mut bench), [("large".into(), false)]);
+    bench.idle_ms(500);
+    let again = bench.claim();
+    bench.grant(&again, 0..1);
+    assert_eq!(settle_all(&mut bench), [("small".into(), true)]);
 }
