@@ -49,7 +49,9 @@ impl Precedents {
 
     /// Notes that some needs have been met, so that there may be more where their units came from.
     pub fn note_met(&mut self, needs: &[Need]) {
-        needs.iter().for_each(|need| drop(self.0.remove(&need.item_id())));
+        for need in needs {
+            self.0.remove(&need.item_id());
+        }
     }
 
     /// Why a sale is to be declined with no claim of its own, if it is.

@@ -1,5 +1,6 @@
 //! Several pending sales of one till, which compete for the same units.
 
+use seamline_core::Op;
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{Claim, Right};
 use seamline_device::*;
@@ -184,4 +185,42 @@ fn none_now_for_a_large_sale_declines_no_smaller_one() {
     let again = bench.claim();
     bench.grant(&again, 0..1);
     assert_eq!(settle_all(&mut bench), [("small".into(), true)]);
+}
+
+#[test]
+fn a_unit_that_a_doomed_sale_lets_go_is_handed_back_and_not_kept_for_the_next() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    defer(&mut bench, "first", &["cap", "mug"]);
+    defer(&mut bench, "second", &["cap", "pin"]);
+    bench.connect();
+    let [first_cap, mug, _, _] = bench.claims().try_into().unwrap();
+    bench.grant(&first_cap, 0..1);
+    refuse(&mut bench, &mug, Refusal::SoldOut);
+    assert_eq!(settle_all(&mut bench), [("first".into(), false)]);
+    assert!(
+        bench.uploads().iter().flat_map(|(_, edits)| edits).any(|edit| matches!(edit.op, Op::HandBack(_)))
+    );
+}
+
+#[test]
+fn a_sale_that_two_items_put_off_asks_for_each_in_turn_and_pauses_no_longer_for_that() {
+    let mut bench = Bench::online();
+    bench.go_offline();
+    defer(&mut bench, "first", &["cap", "mug"]);
+    defer(&mut bench, "second", &["cap", "mug"]);
+    bench.connect();
+    let [cap, _, _, mug] = bench.claims().try_into().unwrap();
+    refuse(&mut bench, &cap, Refusal::Unavailable);
+    refuse(&mut bench, &mug, Refusal::Unavailable);
+    let mut asked = Vec::new();
+    for _ in 0..4 {
+        cover_uploads(&mut bench);
+        bench.idle_ms(500);
+        let [first, second] = bench.claims().try_into().unwrap();
+        refuse(&mut bench, &first, Refusal::Unavailable);
+        refuse(&mut bench, &second, Refusal::Unavailable);
+        asked.push(first.item);
+    }
+    assert_eq!(asked, ["cap", "mug", "cap", "mug"]);
 }

@@ -10,7 +10,7 @@ use std::mem;
 use seamline_core::rights::{Refusal, Spend, Want};
 use seamline_core::{Moment, spelling};
 
-use super::{BasketId, Line, Need, Purpose, Refused, Till, item_of, taken_of};
+use super::{BasketId, ItemId, Line, Need, Purpose, Refused, Till, item_of, taken_of};
 
 impl Till {
     /// Frees the units of a basket or a reservation. What was granted only for that, and finds no other taker, is owed back.
@@ -22,11 +22,20 @@ impl Till {
     }
 
     /// Gives what has been freed to the baskets that wait, pending sales last. The rest is worth offering again.
+    ///
+    /// A pending sale gets what is owed back only if it lacks nothing else. Otherwise a backlog would pass a unit from one doomed
+    /// sale to the next, seconds at a time, and no customer could have it.
     pub fn use_freed(&mut self, now: Moment) {
         for item in mem::take(&mut self.freed) {
             let mut short = Vec::from_iter(self.short.get(&item).into_iter().flatten().copied());
             short.sort_by_key(|(id, _)| self.baskets[id].purpose == Purpose::Pending);
-            short.into_iter().for_each(|(id, index)| self.fill(now, id, index));
+            for (id, index) in short {
+                if self.holdings.spare(&item) + self.holdings.firm(&item) > 0
+                    || !self.is_pending_for_more(id, &item)
+                {
+                    self.fill(now, id, index);
+                }
+            }
             if self.shortages.has(&item) && self.holdings.spare(&item) + self.holdings.firm(&item) > 0 {
                 self.shortages.note_held(&item, self.holdings.kept_seats(&item, false).cloned());
             }
@@ -37,6 +46,13 @@ impl Till {
                 self.claim_line(hold, 0);
             }
         }
+    }
+
+    /// Whether a basket is a pending sale's, and lacks some other item too.
+    fn is_pending_for_more(&self, id: BasketId, item: &ItemId) -> bool {
+        let basket = &self.baskets[&id];
+        basket.purpose == Purpose::Pending
+            && basket.lines.iter().any(|line| line.missing.is_some() && line.item != *item)
     }
 
     /// Ends the turns of the pending sales that wait, and meanwhile have stock of the till's that some lines lack. Says whether
