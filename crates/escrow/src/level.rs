@@ -25,6 +25,8 @@ const SITE_AHEAD_S: f64 = 10.0;
 pub(super) struct Reserve {
     divisor: u64,
     refill_s: f64,
+    /// Those sales count for no more than this share of the stock.
+    refill_share_max: f64,
 }
 
 /// A seam that shares an item out.
@@ -71,13 +73,14 @@ pub(super) struct Plan {
 
 impl Reserve {
     /// A till's demand is lumpy, and a trim takes it two trips within the region.
-    pub const OVER_TILLS: Self = Self { divisor: 5, refill_s: 0.5 };
-    /// A site has a reserve of its own, so only the customers of the few that run out first come here. Whatever is left of
-    /// this one at an item's end is sold across the backbone.
-    pub const OVER_SITES: Self = Self { divisor: 10, refill_s: 0.15 };
+    pub const OVER_TILLS: Self = Self { divisor: 5, refill_s: 0.5, refill_share_max: 1.0 };
+    /// A site has a reserve of its own, but may be across the backbone. So this one shrinks with an item's last seconds, or all
+    /// of it would be sold from afar.
+    pub const OVER_SITES: Self = Self { divisor: 10, refill_s: 1.0, refill_share_max: 0.2 };
 
     fn units(self, stock: u64, units_per_s: f64) -> u64 {
-        let for_customers = (units_per_s * self.refill_s + RESERVE_UNITS_MIN) as u64;
+        let for_refill = (units_per_s * self.refill_s).min(stock as f64 * self.refill_share_max);
+        let for_customers = (for_refill + RESERVE_UNITS_MIN) as u64;
         (stock / self.divisor).max(for_customers).min(stock)
     }
 }
