@@ -184,7 +184,9 @@ impl Couriers {
     fn dispatch(&mut self, is_in_roll_call: impl Fn(Scope) -> bool) {
         let under_way = self.all.values().filter(|it| matches!(it.step, Step::AwaitReceipt(..))).count();
         let mut departures = under_way..DEPARTURES_MAX;
-        let (are_devices_delivering, mut due) = (self.arrivals.are_brisk(), Vec::new());
+        let are_devices_delivering =
+            self.arrivals.are_brisk() && self.all.values().any(|it| it.lookout != Lookout::AllMerged);
+        let mut due = Vec::new();
         for (&origin, courier) in &mut self.all {
             let goes_on = match courier.step {
                 Step::AwaitWelcome(_) | Step::AwaitReceipt(..) | Step::Rest(_) => false,
