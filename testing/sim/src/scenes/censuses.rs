@@ -1,8 +1,10 @@
 //! Something has a receipt, and is not here. No census may pass, and nothing may be sold out, until it is.
 
+use seamline_core::protocol::ToDevice;
 use seamline_core::receipts::Whose;
 use seamline_core::rights::Refusal;
-use seamline_core::{ServerId, ServerInfo};
+use seamline_core::{Dot, ServerId, ServerInfo};
+use seamline_device::ConnectionId;
 use seamline_device::Need;
 
 use super::far_hosts::three_regions;
@@ -216,7 +218,15 @@ pub(crate) fn an_emptied_far_host_keeps_its_notice_open_for_a_silent_neighbour()
 pub(crate) fn a_parked_sale_waits_for_an_earlier_one_that_is_on_a_silent_server() -> Verdict {
     let mut world = with_an_emptied_far_host()?;
     sell(&mut world, 3..4, 20)?;
-    until_received(&mut world)?;
+    // A library of format 36 counts for itself how far it has parked, and so leaves a gap. These marks have the same effect.
+    catch_moment(&mut world, "the fourth sale has its receipt", |world| {
+        let skipped = world.with_app(TILL, |app| {
+            let marks = ToDevice::Marks(vec![Dot { writer: app.run.replica.writer(), sequence: 2 }]);
+            (0..256).for_each(|id| app.run.replica.receive(app.now, ConnectionId(id), marks.clone()));
+            Ok(())
+        });
+        skipped.is_ok() && world.handhelds[TILL].status(world.now).is_some_and(|it| it.unreceived_groups == 0)
+    })?;
     world.wipe_device(TILL, FOR_GOOD);
     world.links.rejoin();
     world.run_for(ms(40_000))?;

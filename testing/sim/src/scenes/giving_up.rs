@@ -90,7 +90,7 @@ pub(crate) fn a_sale_that_is_parked_during_the_pause_outlives_its_till() -> Verd
             world.handhelds[device].status(world.now).is_some_and(|it| is_so(&it))
         })
     };
-    for delay_ms in (200..300).step_by(10) {
+    for delay_ms in (100..300).step_by(20) {
         let mut world = enrolled(three_regions(3))?;
         world.take_offline(LATECOMER, FOR_GOOD);
         cut_off(&mut world);
@@ -102,6 +102,8 @@ pub(crate) fn a_sale_that_is_parked_during_the_pause_outlives_its_till() -> Verd
         give_the_order(&mut world, FIRST)?;
         world.handhelds[OTHER].confined_to = Some(FAR_HOST);
         require_absent(&mut world, &[(LATECOMER, Absence::Silent)])?;
+        // The sale must be on its way to the disks at the courier's tick.
+        world.plan.sync_time = ms(30);
         world.handhelds[LATECOMER].offline_until = world.now;
         catch_moment(&mut world, "the pause begins", |world| stage_of(world) == Some(RollStage::Merging))?;
         world.run_for(ms(delay_ms))?;
@@ -246,12 +248,14 @@ pub(crate) fn a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_
         })?;
         world.run_for(ms(1000))?;
         lose_the_region(&mut world, FIRST);
+        // The first of these runs ends before it parks, so the pause will wait for its edit.
         for _ in 0..2 {
             world.stop_device(TILL, ms(0));
             world.run_for(ms(100))?;
             edit(&mut world, TILL)?;
-            until_received(&mut world)?;
+            world.run_for(ms(100))?;
         }
+        until_received(&mut world)?;
         world.handhelds[OTHER].offline_until = world.now;
         give_the_order(&mut world, FIRST)?;
         heal(&mut world)?;
