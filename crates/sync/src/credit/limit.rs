@@ -37,16 +37,13 @@ pub(super) struct Limit {
     /// Since the last tick, whether any bulk has been finished, and whether any has had to wait for that.
     pub has_repaid: bool,
     pub has_held_back: bool,
-    /// Whether most of the devices here are back from their region's outage. Nobody's work is on time until that backlog is in, so
-    /// it has as much room as live work has.
-    pub is_returning: bool,
 }
 
 /// It starts at one line's turn, and sinks back to that while unused. Gates may be far slower than servers, and by the time
 /// that they are seen to lag, three hosts have sent them several ticks' worth.
 impl Default for Limit {
     fn default() -> Self {
-        Self { price: TURN_TIME, has_repaid: false, has_held_back: false, is_returning: false }
+        Self { price: TURN_TIME, has_repaid: false, has_held_back: false }
     }
 }
 
@@ -58,8 +55,8 @@ impl Limit {
 
     pub fn tick(&mut self, pressure: Pressure, waiting_lines: usize, pending_claims: usize) {
         let for_pending = (PRICE_PER_LINE_MIN * pending_claims as u32).min(PENDING_PRICE_MAX);
-        let least = if self.is_returning { LIVE_PRICE_MIN } else { PRICE_MIN };
-        let floor = (PRICE_PER_LINE_MIN * waiting_lines as u32 + for_pending).clamp(least, LIVE_PRICE_MIN);
+        let floor =
+            (PRICE_PER_LINE_MIN * waiting_lines as u32 + for_pending).clamp(PRICE_MIN, LIVE_PRICE_MIN);
         let ceiling = match (self.has_held_back, self.has_repaid) {
             (true, true) => PRICE_MAX,
             // Nothing has moved, so nothing has been learned.

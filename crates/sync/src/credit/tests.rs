@@ -417,16 +417,3 @@ fn reports_of_timings_count_against_the_budget() {
     };
     assert!((1..1000).contains(&(0..10_000).take_while(goes_in).count()));
 }
-
-#[test]
-fn no_pressure_takes_a_returning_regions_credit_below_that_of_live_work() {
-    let credit_under_pressure = |is_returning| {
-        let (mut credit, worst) =
-            (with_backlogs(), Pressure::of(Duration::from_secs(1), Duration::from_millis(1)));
-        credit.note_return(is_returning);
-        credit.tick(worst, worst, START);
-        credit.limit.price()
-    };
-    assert!(credit_under_pressure(false) < LIVE_PRICE_MIN / 4);
-    assert_eq!(credit_under_pressure(true), LIVE_PRICE_MIN);
-}

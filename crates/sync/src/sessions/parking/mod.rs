@@ -185,19 +185,8 @@ impl Sessions {
         if peers.is_fit {
             self.call_the_regions_roll(&to_deliver, peers, current)?;
         }
-        self.credit.note_return(self.are_most_returning(current)?);
         self.couriers.logs_heard_at = peers.logs_heard_at;
         self.tend_couriers(&to_deliver, current)
-    }
-
-    /// Whether most sessions are of this server's homes, whose parking has ended and is not yet merged.
-    fn are_most_returning(&self, current: &Current) -> Result<bool> {
-        let closed = current.parking_notices()?.into_iter().filter(|(_, notice)| !notice.is_open(current));
-        let homes =
-            closed.map(|(_, notice)| notice.home).filter(|&it| current.topology.is_host(current.me, it));
-        let homes = BTreeSet::from_iter(homes);
-        let returning = self.sessions.values().filter(|session| homes.contains(&session.identity.home));
-        Ok(!homes.is_empty() && 2 * returning.count() > self.sessions.len())
     }
 
     fn follow_unserved(&mut self, unserved: &BTreeSet<Scope>, current: &Current) {
