@@ -51,7 +51,9 @@ impl Loads {
             self.had_room_at = now;
         }
         self.peers.retain(|_, &mut (at, _)| now - at <= WORD_LASTS);
-        if is_starved { Some(100) } else { (percent >= TOLD_PERCENT_MIN).then_some(percent) }
+        // No lead goes back to a full server either.
+        let seems_full = is_starved && !fail_point!("starved-voter-is-relied-on");
+        if seems_full { Some(100) } else { (percent >= TOLD_PERCENT_MIN).then_some(percent) }
     }
 
     pub fn hear(&mut self, peer: ServerId, percent: u8, now: Moment) {
