@@ -24,6 +24,9 @@ use crate::{Action, Event, PeerMessage};
 /// A step takes no more batches once it has this part of `causes_bytes`. By default that is about 2 ms of merging.
 const STEPS_PER_CREDIT: usize = 4;
 
+/// A step of so many groups is about two slices.
+const LONG_STEP_GROUPS: usize = 400;
+
 /// A step that is full is merged in several parts, however small the tuning makes that.
 pub(super) fn part_edits(tuning: &seamline_cluster::Tuning) -> usize {
     /// About what so many typical edits take, as there are parts in a step.
@@ -124,6 +127,13 @@ impl StorePart {
 
     pub fn note_starvation(&mut self, percent: u16, now: Moment) {
         self.seams.note_starvation(percent, &current!(self, now));
+    }
+
+    /// Work that moves between cores costs up to twice the CPU. So a store that has time to spare does all of it alone.
+    pub(super) fn choose_crew(&mut self, step_groups: usize) {
+        let is_behind =
+            self.sessions.is_busy() || self.log.unread_count() > 0 || step_groups >= LONG_STEP_GROUPS;
+        self.state.employ(if is_behind { self.crew.clone() } else { Default::default() });
     }
 
     /// The work of a full turn. Returns whether the log needs a new summary.
