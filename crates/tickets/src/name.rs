@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use derive_more::Display;
 use rand::distr::{Alphanumeric, SampleString};
 use seamline_core::{DeviceId, Scope, WriterId};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 const NAME_BYTES_MAX: usize = 64;
 /// Seventy bits, so that devices can name things without asking each other.
@@ -34,8 +34,8 @@ pub struct Name(String);
 /// Enough to find a sale's order from any site.
 ///
 /// Without its stamp it is the name that the seller's app asked for. That finds the sale too, if only one has it.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct SaleName {
     /// The seller's home.
     pub site: Scope,
@@ -173,13 +173,6 @@ impl TryFrom<String> for SaleName {
 impl From<SaleName> for String {
     fn from(name: SaleName) -> Self {
         name.joined()
-    }
-}
-
-/// A derived one would clone every part first, for each row that a gate shows.
-impl Serialize for SaleName {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.joined())
     }
 }
 
