@@ -319,6 +319,7 @@
 - [files-1: after a salvage, a sale stayed pending](files-1-salvaged-sale-stays-pending.md)
 - [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
 - [files-3: after a salvage, `void` took back an old sale](files-3-second-copy-out-of-order.md)
+- [fleet-1: at full size, the lab missed units that were in motion](fleet-1-units-in-motion-taken-for-leaked.md)
 - [forcing-1: "the log cannot be pruned" was raised for logs that were pruned seconds later](forcing-1-hasty-pruning-alarm.md)
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
 - [forcing-3: a partition raised the alarm of a lost decision](forcing-3-takeover-alarm.md)
@@ -519,6 +520,7 @@
 - [native-11: a query was refused for other queries' memory](native-11-refused-for-others-memory.md)
 - [native-12: `sql`, `orders` and `status` did not keep their places](native-12-queries-lose-their-place.md)
 - [nearby-1: a blackout took every device's addresses](nearby-1-a-blackout-took-every-address.md)
+- [A returning region's tills got no receipts until its hosts had caught up](no-receipts-while-hosts-catch-up.md)
 - [numbers-1: a lost seat stayed on sale if the seat in its old place had been withdrawn](numbers-1-withdrawn-place.md)
 - [numbers-2: one sale on a lost grant froze a whole item, if that was newer than a restore](numbers-2-whole-item-frozen.md)
 - [oncall-1: a revoked certificate still imported](oncall-1-kept-importer.md)
@@ -872,6 +874,7 @@
 - [slips-5: some of a closure's failures told of a group that was not saved](slips-5-failure-before-saved.md)
 - [slips-6: in Python, a closure that returned its edits as a generator expression sold without them](slips-6-generator-expression.md)
 - [slow-1: customers were told "offline" on a sound network](slow-1-offline-on-a-sound-network.md)
+- [A slow server got a claim from every customer of a crowd](slow-lease-floods-the-server.md)
 - [`sold_out` while a refund was still parked](sold-out-before-parked-refunds.md)
 - [startover-1: a restore made sound tills throw away received sales](startover-1-restore-drops-received-sales.md)
 - [starts-1: a second shut-out made gates believe a stolen key again](starts-1-second-shut-out.md)
@@ -901,6 +904,13 @@
 - [stock-21: a pending sale never ended, because tills stocked up between its turns](stock-21-pending-sale-against-top-ups.md)
 - [stock-22: a sale was refused for the units that its own first claim was being granted](stock-22-refused-for-its-own-claim.md)
 - [stock-23: after a force and then a restore, a sold unit could be frozen, and so be released](stock-23-frozen-although-sold.md)
+- [strain-1: one restart of a till made a give-up stop every site for its whole backlog](strain-1-restart-lengthened-the-pause.md)
+- [A gateway that fell behind once never caught up with its stream](strain-2-a-stream-starts-over.md)
+- [SQL tables were built again for ever](strain-3-tables-start-over.md)
+- [strain-4, strain-6, platter-5: a till sent its whole parked backlog again, or nothing more](strain-4-parked-backlog-sent-again.md)
+- [strain-5: parked sales were merged at five runs a second](strain-5-five-runs-a-second.md)
+- [A recovery took back a web shop's seats at 180 a second](strain-7-lost-rights-are-dear.md)
+- [strain-8: a host was fully busy for as long as a roll call lasted](strain-8-host-spins-in-a-roll-call.md)
 - [stranded-1: a till that sold a unit once was said to have used it twice](stranded-1-honest-till-spent-twice.md)
 - [stranded-2: after a power cut and a salvage, a view went back in time](stranded-2-salvage-forgets-a-shown-cut.md)
 - [stress-1: two rows made servers abort at each request for takings](stress-1-takings-abort-servers.md)
@@ -1069,6 +1079,7 @@
 - [waiting-3: late sales of thousands of seats that had moved were booked slowly](waiting-3-moved-seats-booked-slowly.md)
 - [waiting-4: made-up sales of lost seats take megabytes, and one decision took them all](waiting-4-made-up-single-sales.md)
 - [waiting-5: the alarm for a seat with two buyers did not lead to its tickets](waiting-5-alarm-names-no-seat.md)
+- [An event of `watch_audit` had an edit without its cause](watch-1-an-audit-event-runs-ahead.md)
 - [webshop-1: after a blip, a retry of a 200 sold again at a sibling gateway](webshop-1-retry-after-a-blip.md)
 - [webshop-2: a busy online till sold a stocked item as unlimited](webshop-2-busy-till-oversells.md)
 - [webshop-3: the stream kept quiet about a lost sale of an archived day](webshop-3-lost-late-sale.md)

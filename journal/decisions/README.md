@@ -7,10 +7,12 @@
 - [A busy till](a-busy-till.md)
 - [A copy of a gateway does not start unasked](a-copy-of-a-gateway.md)
 - [A device in a browser](a-device-in-a-browser.md)
+- [What a device's wake-ups cost](a-devices-wake-ups.md)
 - [The witness's marker is synced with each sale](a-durable-marker.md)
 - [A full server, and why it stayed full](a-full-server.md)
 - [A head start for a first sync](a-head-start-for-a-first-sync.md)
 - [A hot site: the cost of each sale](a-hot-site.md)
+- [A region's return: the tills deliver, and couriers tidy up](a-regions-return.md)
 - [A rush through a gateway](a-rush-through-a-gateway.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
 - [A till's questions](a-tills-questions.md)
@@ -21,6 +23,7 @@
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [Backing up, restoring and rebuilding 20 GB](backup-speed.md)
 - [Short backups, pipes, and a mark that founds once](backups-and-founding-for-on-call.md)
+- [What shares the store's thread with the merge](beside-the-merge.md)
 - [Blanks in a device's report](blanks-in-a-report.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [Bulk work only by credit](bulk-by-credit.md)
@@ -84,6 +87,7 @@
 - [Generations of a server's keys](generations-of-keys.md)
 - [Giving a region up: freeze its stock, and hold only the tills that saw its end](giving-a-region-up.md)
 - [The grant policy](grant-policy.md)
+- [Merging on several threads](hands.md)
 - [How much of a topology a device believes](how-much-of-a-topology-to-believe.md)
 - [Idempotent changes of stock](idempotent-stock.md)
 - [Identity: who may connect, and as whom](identity.md)
@@ -130,6 +134,7 @@
 - [Pending sales amid a stream of refunds](pending-amid-refunds.md)
 - [Settling a backlog of pending sales](pending-backlogs.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
+- [One refusal declines a backlog, and doomed sales keep nothing](precedents.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
 - [Servers that waited for a core while they had one](real-time.md)
 - [A new leader counts loans within a budget](recounting-loans.md)
@@ -162,8 +167,10 @@
 - [Signed tickets, places and takings](signed-tickets.md)
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
 - [A decision's size follows what it changes](size-of-a-decision.md)
+- [Sites sell their slices to the end](slices-to-the-end.md)
 - [When every machine is slow](slow-everywhere.md)
 - ["Sold out" by a lease that can be ended](sold-out-by-a-lease.md)
+- [A crowd fails over on spare connections](spare-connections.md)
 - [Sparing far servers](sparing-far-servers.md)
 - [SQL on the device](sql-on-the-device.md)
 - [One standing for a sale, which may be in doubt](standing-of-a-sale.md)

@@ -41,7 +41,7 @@ So a gate's 67 cuts a second cost at least 27 ms, of the 30 to 40 that it uses. 
 | The next cut ends a cut's wait for a sync. Cuts come an interval apart, and the device used to wake and sync just before each. | With the next row, 8 to 9% fewer wake-ups of a till. Its syncs fell by only 2 to 5%, since its own sales break the rhythm. |
 | The driver's timer is made anew, where tokio's `reset` left the old time to wake it. | An idle device wakes 3.8 times a second, and uses 11% less. |
 | An open file's inode is asked for once, and a sync of cuts looks at the names only afterwards. | 9 fewer calls for a cut and 6 for a sale. 1 to 3% of a gate, and at most 2% of a till. |
-| A sale's name is written without cloning its parts. | Not measured alone. It had 0.9% of a gate's samples. |
+| A sale's name was written without cloning its parts. | It had 0.9% of a gate's samples. We took it back, since released formats pin that type's definition. |
 | The lab's disk slows `fsync` and `fdatasync` with no signal, and spares some of its own calls. | 3 to 6% of a gate, and 2 to 3% of a till. **That is no gain of the product's.** |
 
 The first step has a price. A watched cut that nothing follows now waits for its sync an eighth of its interval longer, and at most a second, as before.

@@ -45,7 +45,9 @@
 - [Where the promises had exceptions, at `9136af7` and at 0.1.0](exceptions-at-0.1.0.md)
 - [The first check after 0.1.0](first-check-after-0.1.0.md)
 - [Format 36 against format 35, on one machine](format-36-against-35.md)
+- [Full size, after the work on its limits](full-size-after-the-limits-work.md)
 - [Full size, to a verdict](full-size-again.md)
+- [Full size at 0.5.0, before the work on its limits](full-size-at-0.5.0.md)
 - [Full size, on own disks](full-size-on-own-disks.md)
 - [The first run at full size](full-size.md)
 - [Fuzzing before 0.1.0](fuzzing-before-0.1.0.md)
