@@ -46,7 +46,8 @@ All figures are from a 32-core virtual machine with a load of 100 or more, in re
 
 With hands, fingerprints are left out too, since a server's hands make those of large batches. Its store makes those of small ones, which adds about a tenth to the last row.
 
-**Each step alone,** by switches that were not kept: `saturate --sites 1 --rate 16000` on eight cores, two runs each. Every build kept up. The rows add up from the top.
+**Each step alone,** by switches that were not kept: `saturate --sites 1 --rate 16000` on eight cores, two runs each. The rows add up from the top.
+Every run kept up, but had about 600 reconnections, since its lab was older than the servers and did not know one of their messages.
 
 | % of a core | the lead's store | a follower's store | a server's hands | all servers' CPU for a sale, µs |
 | --- | --- | --- | --- | --- |
@@ -56,7 +57,17 @@ With hands, fingerprints are left out too, since a server's hands make those of 
 | parts | 67; 59 | 14; 15 | 22; 25 | 302; 280 |
 
 One run's sampling was held up, so its shares are lost. **In steady trade the hands relieved the followers, which had time to spare, and the lead by no more than the noise, for a fifth more CPU.**
-So a store now calls them only while it is busy, has a further step waiting, or merges 400 groups at once. They then took 1 to 11% of a core in the same test. That build had other changes too, so its total of 275; 278 µs compares with nothing.
+So a store now calls them only while it is busy, has a further step waiting, or merges 400 groups at once.
+
+The last build, which has the other changes of this release too, ran with its own lab and no reconnection. It was not run alternately with the first.
+
+| | the lead's store, % | a server's hands, % | CPU for a sale, µs | tap to gate, p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| `064f7616`, one run | 70 | | 212 | 121; 359 |
+| the last build | 56; 57 | 8 to 18 | 205; 214 | **167; 541** and **207; 745** |
+
+So the CPU is as it was, but **those two runs were slower to the gate, and we do not know why.** Runs of one build moved by a factor of three at p99 that hour. It needs a quiet machine.
+
 With two sites, in one pair of runs and before that rule, the leads' stores fell from 79 and 81% to 59 and 60%, and the third from 47 to 27%. Runs on four cores say nothing, since both builds mostly failed their warm-up.
 
 Small steps keep a layer's new keys [loose](../../crates/store/src/storage/order.rs), and put 512 in order at a time. That halved the time in ordering, and the dealing into parts and shards spends it again.
