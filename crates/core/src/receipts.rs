@@ -33,7 +33,7 @@ pub enum Shortfall {
         then, some edits are only on server {0}"
     )]
     Unrepaired(ServerId, ServerId),
-    /// As with two silent members, but a removed server is among them.
+    /// As with two silent members, but a removed server is among them. Or one alone that may be parking edits.
     #[error(
         "servers {} are silent, or were removed and are not shut out, and may have received edits that no other server has. \
         Start them, or `seamline cluster shut-out` those whose disks are gone", list(.0)

@@ -239,7 +239,7 @@ pub(super) fn shortfall(
         return Ok(Some(roll_call));
     }
     if let Some(home) = parked_home(whose, ticket, current)? {
-        return Ok(Some(why_parked(home, turnout, current)));
+        return Ok(Some(why_parked(home, turnout, current)?));
     }
     let is_recovering =
         current.recovery_stage()? == Some(RecoveryStage::Open) && !fail_point!("census-ignores-the-recovery");
@@ -265,15 +265,22 @@ fn parked_home(whose: Whose, ticket: Ticket, current: &Current) -> Result<Option
     Ok(current.parked_homes()?.into_iter().chain(unswept).find(is_wanted))
 }
 
-/// Why a home's groups stay parked: its far host is silent, or all its hosts are, or those have yet to merge them.
-fn why_parked(home: Scope, turnout: &Turnout, current: &Current) -> Shortfall {
+/// Why a home's groups stay parked: a far host is silent or removed, or all its hosts are silent, or those have yet to merge them.
+///
+/// Only its own far host closes a notice, and that may no longer be the home's.
+fn why_parked(home: Scope, turnout: &Turnout, current: &Current) -> Result<Shortfall> {
     let is_silent = |server: &ServerId| turnout.silent.contains(server);
     let (silent, in_touch): (Vec<_>, Vec<_>) = current.topology.hosts(home).into_iter().partition(is_silent);
-    match current.far_host(home).filter(is_silent) {
-        Some(far_host) => Shortfall::Silent(vec![far_host]),
-        None if in_touch.is_empty() => Shortfall::Silent(silent),
-        None => Shortfall::Parked(in_touch),
-    }
+    let notices = current.parking_notices()?.into_iter().map(|(_, notice)| notice);
+    let open = notices.filter(|notice| notice.home == home && notice.is_open(current));
+    let far_hosts = Vec::from_iter(current.far_host(home).into_iter().chain(open.map(|it| it.far_host)));
+    let removed = far_hosts.iter().find(|server| turnout.removed.contains(server));
+    Ok(match (far_hosts.iter().copied().find(is_silent), removed) {
+        (Some(far_host), _) => Shortfall::Silent(vec![far_host]),
+        _ if in_touch.is_empty() => Shortfall::Silent(silent),
+        (_, Some(&far_host)) => Shortfall::Removed(vec![far_host]),
+        _ => Shortfall::Parked(in_touch),
+    })
 }
 
 /// If a home has ever had other hosts, they may have been any.

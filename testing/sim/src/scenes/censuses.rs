@@ -203,6 +203,41 @@ fn with_an_emptied_far_host() -> Verdict<World> {
     Ok(world)
 }
 
+/// Its notice stays open, since a removed server may run on. No wait for the home's hosts would end that.
+#[test]
+fn a_census_names_the_far_host_that_died_while_it_parked() -> Verdict {
+    use seamline_server::{Order, Shortfall};
+
+    use crate::ousting::insist;
+
+    let (mut world, asked) = (stage(three_regions(1), 0)?, ServerId(1));
+    let shortfall = |world: &mut World| {
+        let (name, mut verdict) = (world.dice.number(), None);
+        catch_moment(world, "the census ends", |world| {
+            verdict = world.ask_census(asked, name, Whose::Anyone);
+            verdict.is_some()
+        })?;
+        Ok(verdict.and_then(Result::err))
+    };
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6, 7, 8, 9]), false, FOR_GOOD);
+    world.handhelds[TILL].confined_to = Some(FAR_HOST);
+    world.take_offline(TILL, world.now);
+    sell(&mut world, 0..1, 20)?;
+    until_received(&mut world)?;
+    world.cut_server_power(FAR_HOST, FOR_GOOD);
+    world.links.rejoin();
+    insist(&mut world, asked, &Order::Drain(FAR_HOST, None), |it| it.duties(FAR_HOST).is_empty())?;
+    assert_eq!(shortfall(&mut world)?, Some(Shortfall::Silent(vec![FAR_HOST])));
+    insist(&mut world, asked, &Order::RemoveServer(FAR_HOST), |it| {
+        it.placement.removed.contains_key(&FAR_HOST)
+    })?;
+    assert_eq!(shortfall(&mut world)?, Some(Shortfall::Removed(vec![FAR_HOST])));
+    world.hosts.entry(FAR_HOST).and_modify(|host| host.is_gone = true);
+    crate::stranding::insist(&mut world, World::shut_out_scrapped_servers)?;
+    assert_eq!(shortfall(&mut world)?, None);
+    Ok(())
+}
+
 #[cfg_attr(test, test)]
 pub(crate) fn an_emptied_far_host_keeps_its_notice_open_for_a_silent_neighbour() -> Verdict {
     let mut world = with_an_emptied_far_host()?;

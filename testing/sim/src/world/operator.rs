@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use seamline_core::{Scope, ServerId, ServerInfo};
-use seamline_server::{Order, Overview};
+use seamline_core::{Scope, ServerId, ServerInfo, codec};
+use seamline_server::{Notice, Order, Overview};
 
 use super::{AccessChange, Happening, Host, Node, World};
 use crate::machine::Machine;
@@ -206,11 +206,21 @@ impl World {
         )
     }
 
-    /// No frozen unit is released, and nothing is sold out, while two removed servers may hold edits.
-    fn needed_shut_out(&self, Overview { placement, .. }: &Overview) -> Option<Order> {
-        let is_needed = placement.still_heard().count() >= 2;
-        let gone = placement.still_heard().find(|server| self.hosts[server].is_gone);
-        gone.filter(|_| is_needed).map(Order::ShutOut)
+    /// No frozen unit is released, and nothing is sold out, while two removed servers may hold edits, or one may be parking them.
+    fn needed_shut_out(&mut self, Overview { placement, .. }: &Overview) -> Option<Order> {
+        let gone = placement.still_heard().find(|server| self.hosts[server].is_gone)?;
+        let is_needed = placement.still_heard().count() >= 2 || self.may_be_parking(gone);
+        is_needed.then_some(Order::ShutOut(gone))
+    }
+
+    /// Whether the root has an open notice of a far host.
+    fn may_be_parking(&mut self, far_host: ServerId) -> bool {
+        let (root, homes) =
+            (self.plan.topology.root, Vec::from_iter(self.plan.topology.scopes.keys().copied()));
+        let rows = self.servers().into_iter().filter_map(|server| self.inquire_rows(server, root)).flatten();
+        rows.filter(|(key, _)| homes.iter().any(|&home| key.starts_with(&Notice::prefix(home))))
+            .filter_map(|(_, row)| codec::decode::<Notice>(row.value()?).ok())
+            .any(|notice| notice.far_host == far_host && notice.opening.is_some())
     }
 
     /// Takes a step towards that for the servers that were switched off after the chores, and says what is left.

@@ -161,6 +161,7 @@ impl Concession {
                 silent.len() == 1
                     || (2 * silent.len() < topology.servers.len() && whole_region(silent, topology).is_some())
             }
+            (Self::Outage, Shortfall::Removed(unheard)) => unheard.len() == 1,
             (Self::Outage, Shortfall::Parked(_) | Shortfall::RollCall { .. } | Shortfall::Recovering) => true,
             (Self::None | Self::Outage, _) => false,
         }
