@@ -51,4 +51,4 @@ Each figure is one run, on eleven cores of a full machine, with no link-time opt
 **Cost.** A `none_now` that is true only for a moment now declines all the till's earlier sales of that item, and not 256 of them. A sale of the item that is confirmed, or 5 s, ends that.
 More of the last units go to customers, and fewer to pending sales: `hot-items.toml` confirmed 164 of those and not 271, and 1% fewer sales in all. `return-into-rush.toml` confirmed 3% more.
 
-**Tests.** `pending_backlogs.rs` among the device's scripted tests.
+**Tests.** `pending_backlogs.rs` among the device's scripted tests. The scene `pending_sales_end_although_their_items_refunds_never_do` stopped catching its fail point, since one lucky refusal now ends all its sales. It gained a run with slow syncs, which leaves no gap between refunds.

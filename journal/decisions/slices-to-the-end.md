@@ -44,9 +44,13 @@ Those differences are mostly noise, and no step gains much alone. **We chose the
 | --- | ---: | ---: | ---: | ---: |
 | 0.5.0 | 773 | 0 | 274 | 17 |
 | 0.25 s; 0.15 s | 361 | 0.17 | 272 | 23 |
-| the bold row | **79** | 0.09 | 163 | 12 |
+| the bold row | 79 | 0.09 | 163 | 12 |
+| **as chosen** | **93** | 0.30 | 188 | 12 |
+| as chosen, with seed 812 | **110** | 0 | 193 | 10 |
 
-Two more runs, of other variants, counted 772 and 614 while the machine was so full that most near claims took 112 ms too. They say nothing of the design.
+Two more runs, of other variants, counted 772 and 614 while the machine was so full that most near claims took 112 ms too. They say nothing of the design. Nor do the times of `best-sellers.toml` on the chosen one, in which held sales were slow too. Its false refusals were 0.1%, against none.
+
+**False refusals were above none in three runs of four,** though under the limit of 1%. In the one that we read, they all came in trade's last half second, after which nobody can buy a refund. The others were not traced.
 
 ## Wrong guesses
 
