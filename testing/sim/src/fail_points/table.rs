@@ -92,7 +92,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // Only a till that has seen such a cut raises the alarm.
     Guard::seeds("roll-call-names-every-till", Abandonment, &[Soundness]),
     // A sale of stock whose adding was lost takes the next free unit off sale.
-    Guard::seeds("debt-is-never-paid", Abandonment, &[NoOversell]),
+    Guard::scene("debt-is-never-paid", giving_up::a_sale_of_stock_whose_adding_was_lost_takes_the_next_units_off_sale, &[NoOversell]),
     // A till that has started over is parked until the roll call is over,
     Guard::seeds("late-till-skips-the-roll-call", Abandonment, &[Causality]),
     // and no courier merges its groups before all have answered.

@@ -298,6 +298,31 @@ pub(crate) fn what_was_free_at_a_lost_seam_is_not_sold_again() -> Verdict {
     lose_the_sale_and_sell_off(&mut world)
 }
 
+/// The region adds three units to its three, and a till sells all six. Only the sale outlives it.
+#[cfg_attr(test, test)]
+pub(crate) fn a_sale_of_stock_whose_adding_was_lost_takes_the_next_units_off_sale() -> Verdict {
+    let mut world = with_item("north", 3, false)?;
+    cut_off(&mut world);
+    world.with_app(TILL, |app| app.replenish(0))?;
+    world.run_for(ms(1000))?;
+    world.with_app(TILL, |app| app.insist(0, 6))?;
+    world.run_for(ms(2000))?;
+    assert_eq!(world.oracle.sales.made.len(), 1, "the till has sold nothing");
+    lose_the_region(&mut world, FIRST);
+    give_the_order(&mut world, FIRST)?;
+    world.run_for(ms(60_000))?;
+    for (added, sales) in [(6, 1), (9, 2)] {
+        world.with_app(OTHER, |app| app.replenish(0))?;
+        world.run_for(ms(5000))?;
+        world.with_app(OTHER, |app| app.insist(0, 3))?;
+        world.run_for(ms(15_000))?;
+        let made = world.oracle.sales.made.len();
+        Rule::NoOversell.require(made <= sales, || format!("more than all {added} units are sold"))?;
+        assert_eq!(made, sales, "what is free does not sell");
+    }
+    Ok(())
+}
+
 /// Outside the region, north has no row for its slice.
 #[cfg_attr(test, test)]
 pub(crate) fn what_a_lost_site_was_first_dealt_is_not_sold_again() -> Verdict {
