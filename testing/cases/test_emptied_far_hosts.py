@@ -2,7 +2,7 @@
 
 import time
 
-from cases.rig import BEER, CONTROL, V36, Device, eventually, expect, result, seat, until
+from cases.rig import BEER, CONTROL, NEW, V36, Device, eventually, expect, result, seat, until
 from cases.rig.regions import FLAG, REGION_A, SURVIVORS, lose_region, nine_servers, three_regions
 from pytest import mark
 
@@ -43,10 +43,11 @@ def broken_sales(reader: Device) -> list[str]:
 
 
 @mark.fixed("mesa-5")
-def test_a_parked_refund_waits_for_its_sale_after_the_far_host_has_lost_its_disk() -> None:
+@mark.parametrize("library", [NEW, V36], ids=["new", "36"])
+def test_a_parked_refund_waits_for_its_sale_after_the_far_host_has_lost_its_disk(library: str) -> None:
     cluster, _ = three_regions()
-    # That library counts for itself how far it has parked, and so leaves a gap.
-    desk, west = cluster.device("supervisor", "desk", binary=V36), cluster.device("operator", "west", "west")
+    # The library of format 36 counts for itself how far it has parked, and so leaves a gap.
+    desk, west = cluster.device("supervisor", "desk", binary=library), cluster.device("operator", "west", "west")
     desk.ask("watch_orders", day="fri")
     desk.sync()
     time.sleep(3)

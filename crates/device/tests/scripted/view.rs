@@ -1,5 +1,6 @@
 //! Commits, cuts, catch-ups and live queries.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS, VALUE_BYTES_MAX};
@@ -255,9 +256,19 @@ fn a_large_query_does_not_start_over_for_what_changes_while_its_reset_is_taken_i
     let mut bench = Bench::online();
     change(&mut bench, 60_000, "first");
     let query = bench.replica.add_query(vec![Shape::new(home(), "")]);
+    // In parts, as a gateway takes them.
     let mut delivery_after = |rows, value| {
         change(&mut bench, rows, value);
-        next_delivery(&mut bench, query).map(|(reset, keys)| (reset, keys.len()))
+        let mut parts = Vec::new();
+        loop {
+            match bench.replica.step_query(query).unwrap() {
+                QueryStep::Idle => return None,
+                QueryStep::Gathering => parts.extend(bench.replica.take_query_part(query)),
+                QueryStep::Ready(last) => break parts.push(last),
+            }
+        }
+        let keys = BTreeSet::from_iter(parts.iter().flat_map(|part| &part.entries).map(|entry| &entry.key));
+        Some((parts[0].reset, keys.len()))
     };
     assert_eq!(delivery_after(0, ""), Some((true, 60_000)));
     assert_eq!(delivery_after(58_000, "second"), Some((false, 58_000)));

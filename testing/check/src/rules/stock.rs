@@ -181,12 +181,21 @@ impl<'a> Auditor<'a> {
             return;
         };
         let sold = unit_count(&case.sold);
-        findings.require(Rule::StockAddsUp, sold == last.1.map_or(0, |report| report.sold), subject, || {
-            because(
-                format!("valid lines have {sold} units of {}", history.describe_item(case.item)),
-                [cite(last)],
-            )
-        });
+        // A later read of the item alone does not excuse its scope's last report.
+        let last_of_scope = case.accounts.iter().rfind(|(reading, _)| reading.content.scope.is_some());
+        for account in last_of_scope.filter(|it| !std::ptr::eq(*it, last)).into_iter().chain([last]) {
+            findings.require(
+                Rule::StockAddsUp,
+                sold == account.1.map_or(0, |report| report.sold),
+                subject,
+                || {
+                    because(
+                        format!("valid lines have {sold} units of {}", history.describe_item(case.item)),
+                        [cite(account)],
+                    )
+                },
+            );
+        }
         // A sale that died with its device was still confirmed to a customer, so its units count as taken.
         let standing = case.claims.iter().filter(|claim| !self.ending.has(claim.ended()));
         let taken = units_of(standing.clone()) | &case.past;

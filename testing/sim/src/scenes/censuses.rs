@@ -251,13 +251,19 @@ pub(crate) fn an_emptied_far_host_keeps_its_notice_open_for_a_silent_neighbour()
 
 #[cfg_attr(test, test)]
 pub(crate) fn a_parked_sale_waits_for_an_earlier_one_that_is_on_a_silent_server() -> Verdict {
+    [true, false].into_iter().try_for_each(park_beside_a_silent_server)
+}
+
+fn park_beside_a_silent_server(leaves_a_gap: bool) -> Verdict {
     let mut world = with_an_emptied_far_host()?;
     sell(&mut world, 3..4, 20)?;
     // A library of format 36 counts for itself how far it has parked, and so leaves a gap. These marks have the same effect.
     catch_moment(&mut world, "the fourth sale has its receipt", |world| {
         let skipped = world.with_app(TILL, |app| {
             let marks = ToDevice::Marks(vec![Dot { writer: app.run.replica.writer(), sequence: 2 }]);
-            (0..256).for_each(|id| app.run.replica.receive(app.now, ConnectionId(id), marks.clone()));
+            (0..256)
+                .filter(|_| leaves_a_gap)
+                .for_each(|id| app.run.replica.receive(app.now, ConnectionId(id), marks.clone()));
             Ok(())
         });
         skipped.is_ok() && world.handhelds[TILL].status(world.now).is_some_and(|it| it.unreceived_groups == 0)

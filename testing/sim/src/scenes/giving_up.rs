@@ -90,7 +90,8 @@ pub(crate) fn a_sale_that_is_parked_during_the_pause_outlives_its_till() -> Verd
             world.handhelds[device].status(world.now).is_some_and(|it| is_so(&it))
         })
     };
-    for delay_ms in (100..300).step_by(20) {
+    let sweep = |first, step, has_slow_syncs| (first..300).step_by(step).map(move |it| (it, has_slow_syncs));
+    for (delay_ms, has_slow_syncs) in sweep(100, 20, true).chain(sweep(200, 10, false)) {
         let mut world = enrolled(three_regions(3))?;
         world.take_offline(LATECOMER, FOR_GOOD);
         cut_off(&mut world);
@@ -103,7 +104,9 @@ pub(crate) fn a_sale_that_is_parked_during_the_pause_outlives_its_till() -> Verd
         world.handhelds[OTHER].confined_to = Some(FAR_HOST);
         require_absent(&mut world, &[(LATECOMER, Absence::Silent)])?;
         // The sale must be on its way to the disks at the courier's tick.
-        world.plan.sync_time = ms(30);
+        if has_slow_syncs {
+            world.plan.sync_time = ms(30);
+        }
         world.handhelds[LATECOMER].offline_until = world.now;
         catch_moment(&mut world, "the pause begins", |world| stage_of(world) == Some(RollStage::Merging))?;
         world.run_for(ms(delay_ms))?;
@@ -234,7 +237,9 @@ fn a_till_tells_of_one_that_enrolled_in_the_last_moments() -> Verdict {
 /// The later run is parked first. Its name may sort either way.
 #[cfg_attr(test, test)]
 pub(crate) fn a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_it() -> Verdict {
-    for seed in 0..4 {
+    for (seed, does_each_run_park) in
+        [false, true].into_iter().flat_map(|it| (0..4).map(move |seed| (seed, it)))
+    {
         let mut world = stage(Plan { steward: FAR_HOST, ..three_regions(2) }, seed)?;
         let [bucket, _] = Bucket::all_in(scope("north"));
         world.with_app(OTHER, |app| app.watch(Shape::new(bucket.scope, bucket.prefix())))?;
@@ -248,12 +253,12 @@ pub(crate) fn a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_
         })?;
         world.run_for(ms(1000))?;
         lose_the_region(&mut world, FIRST);
-        // The first of these runs ends before it parks, so the pause will wait for its edit.
+        // If the first of these runs ends before it parks, the pause will wait for its edit.
         for _ in 0..2 {
             world.stop_device(TILL, ms(0));
             world.run_for(ms(100))?;
             edit(&mut world, TILL)?;
-            world.run_for(ms(100))?;
+            if does_each_run_park { until_received(&mut world) } else { world.run_for(ms(100)) }?;
         }
         until_received(&mut world)?;
         world.handhelds[OTHER].offline_until = world.now;
