@@ -218,7 +218,7 @@ impl StorePart {
             self.log.send_summary(self.summary());
         }
         let actions = std::mem::take(&mut self.post.actions);
-        self.sessions.on_withheld(self.seams.take_withheld_refusals());
+        self.sessions.on_withheld(self.seams.take_withheld_refusals(), now);
         self.sessions.on_sent(&actions, now);
         let wake_at = if self.has_parcel() { now } else { self.agenda.chores_at.min(self.agenda.seams_at) };
         let (mail, jobs) = (self.log.take_mail(), self.retention.take_jobs());

@@ -57,6 +57,30 @@ pub(crate) fn pending_sales_at_a_roles_limit_leave_each_other_some_of_its_rate()
     audit(&mut world, false)
 }
 
+/// A decline takes several copies of one claim. They must not compete for the rate with the other sales' first.
+#[test]
+fn pending_sales_of_what_is_sold_out_are_declined_at_a_third_of_a_roles_rate() -> Verdict {
+    const SALES: usize = 20;
+    let mut plan = one_site(3, 1);
+    let slow = Permissions { claims_per_s: Some(1), ..Roles::default().current(Role::Operator).clone() };
+    plan.topology.roles.define("slow".parse().expect("the name is valid"), slow).expect("the role is valid");
+    plan.stock = (0..SALES).map(|number| Stock::new(number, scope("north"), false, 1)).collect();
+    let needs = Vec::from_iter(plan.stock.iter().map(|stock| Need::count(stock.scope, &stock.item, 1)));
+    let mut world = stage(plan, 0)?;
+    for index in 0..SALES {
+        world.with_app(0, |app| app.insist(index, 1))?;
+        world.run_for(ms(2000))?;
+    }
+    assert_eq!(world.oracle.sales.made.len(), SALES);
+    for need in needs {
+        world.with_app(0, |app| app.defer_needs(vec![need]))?;
+        world.run_for(ms(130))?;
+    }
+    world.run_for(ms(3000 * SALES as u64))?;
+    let pending = world.handhelds[0].status(world.now).expect("the app is running").pending;
+    Rule::Progress.require(pending == 0, || format!("{pending} sales are still pending"))
+}
+
 /// The till that has the seats hands them back only after the seam has put the claim off, and soon stocks up on them again.
 #[cfg_attr(test, test)]
 pub(crate) fn a_pending_sale_gets_recalled_seats_although_its_role_has_room_for_only_one_claim() -> Verdict {
