@@ -6,6 +6,8 @@
 
 **Cause.** A lease lasts at most 250 ms from its request, so each came dead, and every customer claimed.
 
-**Fix.** For as long as the crowd is there, a lease that has lapsed refuses as `none_now`, until it is 2 s old. That is always safe to say. It still lets one claim through for each unit that it shows as free. A customer who comes alone gets a claim, and so a true `sold_out`.
+**Fix.** Once 64 units have been claimed since a lease that has lapsed was asked for, it refuses as `none_now`, until it is 2 s old. A prompt server renews a lease after the first refused claim, so only a flood gets that far.
 
-**Test.** `a_lease_that_comes_late_tells_a_crowd_none_now_until_it_is_two_seconds_old`. Two older tests expected a claim from a crowd within those 2 s, and now expect `none_now` there, and a claim after it.
+**Our first fix was wrong.** It used a lapsed lease whenever there was a crowd. But a prompt server's lease lasts about 52 ms, and only a refusal renews it. So at four customers a second, 22 of 30 heard `none_now` of a sold-out item in a cluster at rest, against promise 48. A model's test of the change found that.
+
+**Test.** `a_lease_that_comes_late_stems_a_flood_with_none_now_until_it_is_two_seconds_old`, `a_trickle_of_customers_at_a_prompt_server_goes_on_claiming_although_each_finds_the_lease_lapsed`, and the case `reader-4`.

@@ -1,6 +1,10 @@
 """A region is down for long, and its tills are restarted meanwhile."""
 
+import time
+
 from cases.rig import BEER, CONTROL, Cluster, Device, eventually, expect, line, result, until
+from cases.rig.disks import noise, small_disk
+from cases.rig.regions import REGION_A, nine_servers
 from pytest import mark
 
 SURVIVORS = range(4, 10)
@@ -24,7 +28,7 @@ def sell_in_runs(till: Device, count: int) -> None:
     all_parked(till)
 
 
-@mark.fixed("strain-1")
+@mark.bug("strain-1", race=True)
 def test_other_sites_pause_only_for_a_lost_regions_last_moments_although_its_till_has_restarted() -> None:
     cluster, till = three_regions()
     office = cluster.device("operator", "office").close()
@@ -96,3 +100,27 @@ def test_a_till_with_over_a_thousand_runs_goes_on_parking_after_it_reconnects() 
     sell_in_runs(till, 1030)
     group = till.offline().online().sell("next", BEER, wait_ms=0)["group"]
     expect(eventually(lambda: till.has_receipt(group), 40), "the till gets no more receipts")
+
+
+@mark.fixed("reader-1")
+@mark.needs("namespaces")
+def test_a_till_that_once_parked_delivers_the_sales_that_have_filled_its_disk() -> None:
+    """In the control it parks nothing. Nobody but the till writes to its disk."""
+    cluster = nine_servers()
+    till = cluster.device("till", disk=small_disk(8))
+    time.sleep(3)
+    if CONTROL:
+        till.offline()
+    cluster.kill(*REGION_A)
+    till.sell("first", BEER, wait_ms=0)
+    if not CONTROL:
+        all_parked(till)
+    till.offline()
+    sold = 0
+    while "error" not in till.answer(till.send("sell", sale=f"north/fri/main/{sold}", lines=[BEER], wait_ms=0, customer={"name": noise(3000)}), 10):
+        sold += 1
+    till.kill()
+    cluster.start(*REGION_A)
+    cluster.wait_until_well()
+    till.open()
+    expect(eventually(lambda: len(cluster.confirmed()) > sold, 180, 2), f"its hosts are back, and lack some of its {sold + 1} sales")

@@ -30,8 +30,6 @@ pub(crate) enum Table {
     Blanks = b'M',
     /// The last count of enrolments that a server has told, with its incarnation.
     Enrolments = b'N',
-    /// While the device parks, the last group that a host may have been offered.
-    Offered = b'O',
     Reservations = b'R',
     /// The seal of each right that the device holds, or that one of its groups uses.
     Seals = b'S',

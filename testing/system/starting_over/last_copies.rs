@@ -90,6 +90,8 @@ async fn a_device_with_too_many_runs_for_one_greeting_is_told_what_it_need_not_u
     session.ask(ToServer::Upload(upload), |it| *it == ToDevice::Receipt(last)).await;
 
     let mut session = till.connect(&cluster, 1).await;
+    // As the first session has. A server of a new cluster may not have heard from all the others yet.
+    session.sender.send(&ToServer::Insist).await.unwrap();
     session.sender.send(&ToServer::MoreRuns).await.unwrap();
     let greeting = Hello { late_runs: Vec::from_iter(Some(1..9)), ..hello(vec![RUN]) };
     let marks = session.ask(ToServer::Hello(greeting), |it| matches!(it, ToDevice::Marks(_))).await;

@@ -122,30 +122,33 @@ fn sold_counts_from_the_request_and_not_from_its_answer() {
     bench.wait_ms(1);
     assert_eq!([seat("A"), seat("B")].map(|need| bench.answer_to(need)), [None, Some(Refusal::NoneNow)]);
     bench.wait_ms(210);
-    assert_eq!(bench.answer_to(seat("A")), Some(Refusal::NoneNow));
-    bench.wait_ms(501);
-    assert_eq!(bench.answer_to(seat("B")), None, "the crowd has gone");
-}
-
-#[test]
-fn a_lease_that_comes_late_tells_a_crowd_none_now_until_it_is_two_seconds_old() {
-    let (mut bench, ask) = Bench::with_crowd();
-    bench.wait_ms(300);
-    bench.receive(ToDevice::Lease(Lease { id: ask.id, sold_for: SOLD_FOR, stock: stock(&[], &[]) }));
-    assert_eq!(bench.answer_to(any(1)), Some(Refusal::NoneNow));
-    assert_eq!(bench.asks().len(), 1, "it is renewed meanwhile");
-    for _ in 0..17 {
-        assert_eq!(bench.answer_to(seat("B")), Some(Refusal::NoneNow));
-        bench.idle_ms(100);
-    }
     assert_eq!(bench.answer_to(seat("B")), None);
 }
 
 #[test]
-fn a_short_sleep_ends_what_a_lease_says_is_sold() {
+fn a_lease_that_comes_late_stems_a_flood_with_none_now_until_it_is_two_seconds_old() {
+    let (mut bench, ask) = Bench::with_crowd();
+    bench.wait_ms(300);
+    bench.receive(ToDevice::Lease(Lease { id: ask.id, sold_for: SOLD_FOR, stock: stock(&[], &[]) }));
+    let claims = (0..1000).take_while(|_| bench.answer_to(any(1)).is_none()).count();
+    assert_eq!(claims, 64);
+    assert_eq!(bench.asks().len(), 1, "it is renewed meanwhile");
+    for _ in 0..17 {
+        assert_eq!(bench.replica.refuse_by_lease(bench.now, &[any(1)]).unwrap().reason, Refusal::NoneNow);
+        bench.idle_ms(100);
+    }
+    assert_eq!(bench.replica.refuse_by_lease(bench.now, &[any(1)]), None);
+}
+
+#[test]
+fn a_trickle_of_customers_at_a_prompt_server_goes_on_claiming_although_each_finds_the_lease_lapsed() {
     let mut bench = Bench::with_lease(stock(&[], &[]));
-    bench.replica.set_wall_clock(bench.now, bench.now.0 + Duration::from_secs(1));
-    assert_eq!(bench.answer_to(any(1)), Some(Refusal::NoneNow));
+    for _ in 0..100 {
+        bench.idle_ms(200);
+        bench.refuse_at_server(1);
+        let [ask] = bench.asks().try_into().unwrap();
+        bench.receive(ToDevice::Lease(Lease { id: ask.id, sold_for: SOLD_FOR, stock: stock(&[], &[]) }));
+    }
 }
 
 #[test]
@@ -161,7 +164,7 @@ fn a_lease_ends_with_its_routers_with_its_connection_and_after_a_sleep() {
             bench.closed.insert(bench.connection);
             bench.connect();
         },
-        |bench| bench.replica.set_wall_clock(bench.now, bench.now.0 + Duration::from_secs(3)),
+        |bench| bench.replica.set_wall_clock(bench.now, bench.now.0 + Duration::from_secs(1)),
     ];
     for end in endings {
         let mut bench = Bench::with_lease(stock(&[], &[]));

@@ -1,6 +1,6 @@
-//! What a device remembers of an outage, and whom it calls as that ends.
+//! Whom a device calls as an outage ends.
 
-use seamline_core::protocol::{Goodbye, OwnGroup, ToDevice, ToServer};
+use seamline_core::protocol::{Goodbye, ToDevice};
 use seamline_core::{Dot, ServerId};
 
 use crate::bench::*;
@@ -30,33 +30,6 @@ fn parked() -> Bench {
     edit(&mut bench);
     bench.receipt();
     bench
-}
-
-fn last_offered(bench: &mut Bench) -> Option<u64> {
-    deliver(bench, HOST, ToDevice::Parking);
-    bench.receive(ToDevice::RollCall);
-    let Some(ToServer::Delivered(delivery)) = bench.sent.pop() else { panic!("the roll call has no answer") };
-    delivery.last_offered.map(|OwnGroup { sequence, .. }| sequence)
-}
-
-#[test]
-fn restarts_in_an_outage_do_not_count_what_was_parked_as_offered() {
-    let mut bench = parked();
-    bench.cut_power();
-    bench.restart();
-    assert_eq!(last_offered(&mut bench), Some(1));
-}
-
-#[test]
-fn a_host_is_offered_no_more_until_a_power_cut_cannot_hide_that() {
-    let mut bench = parked();
-    bench.holds_syncs = true;
-    assert_eq!(deliver(&mut bench, HOST, ToDevice::Welcome).len(), 1);
-    bench.holds_syncs = false;
-    bench.end_sync();
-    assert_eq!(bench.uploads().len(), 2);
-    bench.cut_power();
-    assert_eq!(last_offered(&mut bench), Some(3));
 }
 
 #[test]

@@ -22,7 +22,9 @@ const CROWD_GAP_MAX: Duration = Duration::from_millis(500);
 /// While it refuses customers, a device asks so often. Units that come back are missed for this long, and a round trip.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
 const AGE_MAX: Duration = Duration::from_millis(250);
-/// Until it is this old, a lease that has lapsed tells a crowd "none now". A slow server would otherwise get a claim from each.
+/// Once so many units have been claimed since a lease was asked for, its server is too slow for the crowd. If the lease has
+/// lapsed, the rest then hear "none now" until it is this old. A prompt server renews it after the first refused claim.
+const FLOOD_UNITS: u64 = 64;
 const LAPSED_AGE_MAX: Duration = Duration::from_secs(2);
 /// A request that has had no answer for so long is made anew.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
@@ -96,9 +98,9 @@ impl Leases {
         let terms = crowd.terms.as_ref()?;
         let age =
             if fail_point!("lease-outlasts-its-time") { Duration::ZERO } else { clocks.since(terms.ask.at) };
-        let has_lapsed = age >= terms.lasts;
-        let want = (!has_lapsed || (age < LAPSED_AGE_MAX && crowd.is_there(clocks.now))).then(lacking)??;
-        let claimed = crowd.claimed.wrapping_sub(terms.ask.claimed);
+        let (has_lapsed, claimed) = (age >= terms.lasts, crowd.claimed.wrapping_sub(terms.ask.claimed));
+        let is_flood = claimed >= FLOOD_UNITS && age < LAPSED_AGE_MAX && crowd.is_there(clocks.now);
+        let want = (!has_lapsed || is_flood).then(lacking)??;
         let refusal = match terms.availability.judge(&want, crowd.seating.as_ref()) {
             Verdict::Refuse(refusal) if has_lapsed => refusal.is_shortage().then_some(Refusal::NoneNow)?,
             Verdict::Refuse(sold) if sold.is_sold() => (age < terms.sold_for).then_some(sold)?,
