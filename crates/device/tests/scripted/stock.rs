@@ -374,6 +374,9 @@ fn a_sale_is_not_refused_for_the_units_that_its_own_replaced_claim_is_being_gran
         assert_eq!(smaller.want, Want::Count(3));
         refuse(&mut bench, &smaller, Refusal::NoneNow);
         assert!(!is_decided(&bench), "the first claim has had no answer");
+        // A server refuses a pending sale's claim only at a later copy.
+        let repeated = Vec::from_iter(bench.claims().into_iter().map(|it| (it.id, it.want)));
+        assert_eq!(repeated, Vec::from_iter(is_pending.then(|| (slow.id, slow.want.clone()))));
 
         if is_granted {
             bench.grant(&slow, 1..5);
