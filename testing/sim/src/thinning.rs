@@ -40,7 +40,13 @@ pub(crate) fn thin(world: &mut World) -> Verdict {
         finish_changes(world)?;
     }
     mend_all(world);
-    wait(world, DRAINING_TIME_MAX, unrest)?;
+    let (halfway, deadline) = (world.now + DRAINING_TIME_MAX / 2, world.now + DRAINING_TIME_MAX);
+    wait(world, DRAINING_TIME_MAX, |world| unrest(world).filter(|_| world.now < halfway))?;
+    if unrest(world).is_some() {
+        // As in `come_to_rest`: no pending sale is declined while removed servers may have a refund.
+        crate::stranding::insist(world, World::shut_out_scrapped_servers)?;
+        wait(world, deadline.saturating_sub(world.now), unrest)?;
+    }
 
     speeds.retain(|&(device, ..)| world.handhelds[device].run.is_some());
     if let (Some((writer, up, _)), Some((reader, _, down))) =
