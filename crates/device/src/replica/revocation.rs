@@ -42,6 +42,11 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Whether it was revoked, and sells none of its rights until it has heard of every release.
+    pub fn doubts_its_rights(&self) -> bool {
+        self.wallet.is_in_doubt()
+    }
+
     /// Takes over the doubt of an earlier run.
     pub(super) fn load_doubt(&mut self, now: Moment) -> Result<(), Error> {
         self.wallet.set_in_doubt(now, self.io.storage().get(&doubt_key())?.is_some());
