@@ -142,6 +142,7 @@
 - [census-4: a moved till's `sync` waited, while its status said that it was synced](census-4-moved-till-waits-unexplained.md)
 - [census-5: a new price for an unlimited item needed its seam](census-5-unlimited-price-needs-seam.md)
 - [census-6: a restore after `--go-back` raised a false `LostHistory`](census-6-false-gap-after-going-back.md)
+- [A census blamed a home's hosts for a far host that had died](census-blames-hosts-for-a-dead-far-host.md)
 - [churn-1: a till that had restarted kept its share for good](churn-1-demand-outlives-restart.md)
 - [churn-2: the prompt showed three beers as none](churn-2-unlimited-line-shown-as-none.md)
 - [class-1: a pending sale was declined as sold out during a roll call](class-1-declined-during-a-roll-call.md)
@@ -204,6 +205,7 @@
 - [deadline-1: a restored till's sale had no deadline while the till caught up](deadline-1-restored-till-outlasts-its-wait.md)
 - [debts-1: moving a late sale put its unit's number on sale again](debts-1-moved-sale-frees-its-number.md)
 - [debts-2: a late sale of a counted unit that was out again left one too many on sale (partly fixed)](debts-2-shared-number-oversells.md)
+- [Pending sales were hardly ever declined under a low `claims_per_s`](declines-starve-at-a-low-rate.md)
 - [deletions-1: one edited file makes another site's hosts delete their scope](deletions-1-edited-file.md)
 - [deletions-2: two backups to one name destroy the last good one](deletions-2-overlapping-backups.md)
 - [deletions-3: a live cluster takes in a restored directory](deletions-3-restored-directory.md)
@@ -648,6 +650,7 @@
 - [recovery-13: restoring a keeper that was ever forced raised false double spends](recovery-13-false-alarm-in-a-restore.md)
 - [recovery-14: a removed server forgets the cluster in a crash](recovery-14-removed-server.md)
 - [`sold_out` of a unit whose refund the seam had not heard of](refunds-that-the-seam-had-not-heard-of.md)
+- [Two pending sales of one till passed a unit between them for ever](replaced-claim-is-never-refused.md)
 - [replaced-rivals: replacing a forced root's old voters let a new scope oversell](replaced-rivals.md)
 - [reread-1: the steps that a seam log carries along multiplied with each crash](reread-1-waiting-steps-multiply.md)
 - [resales-1: a best-seller said "none now" for a minute after it had sold out](resales-1-never-sold-out.md)
