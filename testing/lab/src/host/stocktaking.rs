@@ -1,11 +1,12 @@
 //! The final reads that say where each unit is. Rights move meanwhile, and a unit that is in none of them counts as leaked.
 //!
 //! A whole scope's report can take a minute, in which a till may be granted units and hand them back. So after two rounds of
-//! whole scopes, each item that has moved is read alone, which is quick.
+//! whole scopes, the items that have moved are read again, a few at a time, and the tills are asked after each few.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -14,6 +15,9 @@ use super::Host;
 use super::closing::{READ_TIMEOUT, scopes_of};
 use crate::device::DeviceHandle;
 use crate::world::DeviceIndex;
+
+/// Of each scope. At full size one item of the root takes a second, and a till that is short asks twice a minute.
+const ITEMS_PER_ROUND: usize = 6;
 
 #[derive(Deserialize)]
 struct Holdings {
@@ -62,19 +66,24 @@ impl Host {
             return Ok(());
         }
         come_to_rest(2).await?;
-        let reads = scopes().flat_map(|(office, scope)| {
-            let items = moved.iter().filter(move |(owner, _)| owner == scope);
-            items.map(move |(_, item)| {
-                (office, json!({"op": "stock", "scope": scope, "item": item, "timeout_ms": timeout_ms}))
-            })
-        });
-        self.take(reads).await;
-        self.take_holdings(2, tills).await.map(drop)
+        let by_scope = moved.into_iter().into_group_map();
+        let rounds = by_scope.values().map(|items| items.len().div_ceil(ITEMS_PER_ROUND)).max().unwrap_or(0);
+        for round in 0..rounds {
+            let reads = scopes().flat_map(|(office, scope)| {
+                let items = by_scope.get(scope).into_iter().flatten();
+                items.skip(round * ITEMS_PER_ROUND).take(ITEMS_PER_ROUND).map(move |item| {
+                    (office, json!({"op": "stock", "scope": scope, "item": item, "timeout_ms": timeout_ms}))
+                })
+            });
+            self.take(reads).await;
+            self.take_holdings(2 + round, tills).await?;
+        }
+        Ok(())
     }
 
     async fn take_holdings(
         &self,
-        round: u8,
+        round: usize,
         tills: &[&DeviceHandle],
     ) -> Result<BTreeSet<(DeviceIndex, Held)>> {
         self.board.meet(&format!("holdings-{round}")).await?;
