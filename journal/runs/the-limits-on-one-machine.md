@@ -1,0 +1,64 @@
+# The limits on one machine
+
+Three comparisons, each on an AMD EPYC with 32 virtual cores that ran nothing else. Two builds took turns, three runs each, and both runs of a pair had one seed. Semicolons separate the pairs. Every run is here.
+
+## Method
+
+```sh
+scripts/prepare-rocksdb
+CARGO_PROFILE_RELEASE_LTO=false cargo build --release -p seamline -p seamline-lab    # in both checkouts
+scripts/bench-limits FOLDER --seed N --seamline BUILD/target/release/seamline        # the later checkout's script and lab
+```
+
+- The five `workloads/limits-*.toml` ran three at a time, on ten cores each. They still share the machine's memory and caches. In `limits-death.toml` the six servers have three of those cores.
+- Every process had its own disk, and past sales were loaded in bulk.
+- **Most runs had servers short of CPU for over 5% of the time.** The lab says of such a run that its times are the machine's. They compare two builds on this machine, and no more.
+- A *far claim* is a sale that claimed, and was answered after 112 ms or more. No claim across the backbone is quicker, and a near one that is as slow counts too.
+- A returning site's *neighbour* is judged by tap to gate at the worst site, which leaves out devices that are cut off or draining.
+- The virtual machine had a host with other tenants. *The wait for the host* is summed over all cores and the whole turn.
+
+## What the fixes of 0.5.0 cost: `08710cd7` against `064f7616`
+
+Seeds 4417301 to 4417303. The peak and the overloads were left out, for time.
+
+| | `08710cd7` | `064f7616` |
+| --- | ---: | ---: |
+| the wait for the host, s | 399; 2; 5 | 2; 61; 92 |
+| a region's return: until all is at the gates, s | 42.7; 19.0; 20.9 | 26.4; 21.2; 27.2 |
+| its false refusals, % | 8.7; 38; 27 | 7.7; 40; 34 |
+| its servers' CPU for a sale, ms | 1.92; 2.53; 2.15 | 1.78; 2.76; 2.45 |
+| from the end of its trade to its last read, s | 34; 55; 82 | 29; 50; 67 |
+| a server's death: the worst 5 s, p99, s | 3.3; 2.5; 3.0 | 3.5; 4.4; 5.1 |
+| its servers short of CPU, % | 40; 27; 22 | 28; 34; 36 |
+| a best-seller: far claims | 785; 601; 555 | 697; 699; 561 |
+| a site's return: p99, ms | 299; 173; 205 | 174; 183; 277 |
+| its devices' CPU for an action, ms | 2.38; 1.92; 1.96 | 1.95; 2.07; 2.17 |
+| a slow lease: 503s, % | 22.7; 22.8; 23.2 | 22.7; 22.8; 23.2 |
+| violations | 0; 0; 0 | 0; 0; **1** |
+
+The times follow the wait for the host. Only a server's death looks slower: the later build's quietest run is worse than all three of the earlier one.
+
+The violation was of `causal_order`, in the region's return: a device showed a gate's scan without that gate's previous one. The record was not kept. Reading led to [a bug in `watch_audit`](../bugs/watch-1-an-audit-event-runs-ahead.md), which would explain it.
+
+## Merging on several threads, alone: `b7cbe21b` against `3e692b49`
+
+That is the step's first commit, before it was tuned. The wait for the host was 2 to 5 s a turn. `seamline-lab saturate --scratch /dev/shm --step-s 8` offered three servers more than they could take. Each merges every sale's group. The runs on 15 cores and on 4 went side by side, with seeds 5523101 to 5523103.
+
+| sales a second, and µs of the servers' CPU for each | `b7cbe21b` | `3e692b49` |
+| --- | ---: | ---: |
+| one site, 15 cores, offered 45,000 | 15,294; 12,941; 13,889 at 209; 237; 229 | 16,050; 16,294; 14,762 at 244; 241; 265 |
+| four sites, the same | 24,209; 21,741; 23,979 at 185; 211; 189 | 32,914; 36,459; 29,305 at 211; 189; 224 |
+| one site, 4 cores, offered 30,000 | 16,580; 11,406; 11,826 at 174; 251; 239 | 14,467; 14,016; 12,764 at 220; 226; 252 |
+| four sites, the same | 19,749; 17,591; 17,022 at 172; 192; 200 | 16,865; 18,487; 16,644 at 211; 196; 215 |
+
+With cores to spare, the medians rise by 37% for four sites and 16% for one. With none, the ranges overlap.
+
+Each turn also ran three copies of `limits-return.toml` at once, to catch the violation again. Three such copies load the machine more than the usual mix does.
+
+| until all is at the gates, s, and violations in brackets | `b7cbe21b` | `3e692b49` |
+| --- | ---: | ---: |
+| seed 4417303 | 44.2 **(4)**; 31.0; 35.4 **(12)** | 34.2; 28.6; 40.6 **(5)** |
+| seed 4417303, the second copy | 42.2 **(6)**; 36.8 **(a gap in the evidence)**; 33.0 **(6)** | 31.2 **(6)**; 35.9; 42.1 **(7)** |
+| the pair's seed | 46.2; 38.5; 29.5 | 31.7; 29.1; 38.3 |
+
+Only each run's first violations were read. All were of `pending_ends_once`: a sale that was saved as pending in the outage had not settled by the final reads. The records were not kept, so we cannot say whether those sales were late or stuck.
