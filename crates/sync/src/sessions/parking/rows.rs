@@ -135,6 +135,13 @@ pub(super) fn name_after(
     after: Option<OwnGroup>,
     state: &State,
 ) -> Result<Option<OwnGroup>> {
+    // Mostly that is the run's next. Looking it up reads one of the state's files, where a search reads them all.
+    let next = after.and_then(|name| Some(OwnGroup { sequence: name.sequence.checked_add(1)?, ..name }));
+    if let Some(next) = next
+        && is_parked((home, device), next, state)?
+    {
+        return Ok(Some(next));
+    }
     let after = after.map(|name| group_key(device, name));
     Ok(find(home, &device_prefix(device), after.as_deref(), state)?.map(|parked| parked.name))
 }
