@@ -117,7 +117,8 @@ def test_a_till_that_once_parked_delivers_the_sales_that_have_filled_its_disk() 
         all_parked(till)
     till.offline()
     sold = 0
-    while "error" not in till.answer(till.send("sell", sale=f"north/fri/main/{sold}", lines=[BEER], wait_ms=0, customer={"name": noise(3000)}), 10):
+    terms = {"lines": [BEER], "wait_ms": 0}
+    while "error" not in till.answer(till.send("sell", sale=f"north/fri/main/{sold}", customer={"name": noise(3000)}, **terms), 10):
         sold += 1
     till.kill()
     cluster.start(*REGION_A)

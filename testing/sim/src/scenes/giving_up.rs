@@ -275,6 +275,47 @@ pub(crate) fn a_run_that_was_parked_in_the_outage_waits_for_the_lost_one_before_
     Ok(())
 }
 
+/// The open bug reader-2. The region hears the others, and is not heard. Its couriers merge what a till parks, and another till
+/// builds on that.
+#[test]
+#[should_panic(expected = "never before its causes")]
+fn the_pause_waits_for_parked_groups_that_only_a_courier_had_brought_to_the_region() {
+    lose_what_a_courier_brought().map_err(|violation| violation.to_string()).unwrap();
+}
+
+#[cfg(test)]
+fn lose_what_a_courier_brought() -> Verdict {
+    const READER: usize = 2;
+    let mut world = stage(Plan { steward: FAR_HOST, ..three_regions(3) }, 0)?;
+    let [bucket, _] = Bucket::all_in(scope("north"));
+    for device in [OTHER, READER] {
+        world.with_app(device, |app| app.watch(Shape::new(bucket.scope, bucket.prefix())))?;
+    }
+    world.enrol_all()?;
+    world.run_for(ms(3000))?;
+    world.take_offline(READER, FOR_GOOD);
+    world.handhelds[OTHER].confined_to = Some(ServerId(1));
+    world.take_offline(OTHER, world.now);
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6, 7, 8, 9]), true, FOR_GOOD);
+    sell(&mut world, 0..1, 20)?;
+    world.run_for(ms(2000))?;
+    world.handhelds[TILL].confined_to = Some(FAR_HOST);
+    world.take_offline(TILL, world.now);
+    sell(&mut world, 1..8000, 20)?;
+    edit(&mut world, TILL)?;
+    until_received(&mut world)?;
+    world.run_for(ms(30_000))?;
+    assert_eq!(world.inquire_rows(ServerId(1), scope("north")).expect("it serves")["sold"].count, 8000);
+    edit(&mut world, OTHER)?;
+    world.run_for(ms(2000))?;
+    assert!(world.handhelds[OTHER].status(world.now).is_some_and(|it| it.is_synced()));
+    lose_the_region(&mut world, FIRST);
+    world.handhelds[OTHER].confined_to = None;
+    [TILL, READER].into_iter().for_each(|device| world.handhelds[device].offline_until = world.now);
+    give_the_order(&mut world, FIRST)?;
+    heal(&mut world)
+}
+
 /// The tills are of north, and the one item is north's or the root's. A stock scope in north's region may keep it.
 fn with_item(owner: &str, units: u64, has_stock_scope: bool) -> Verdict<World> {
     let mut plan = Plan { stock: vec![Stock::new(0, scope(owner), false, units)], ..three_regions(3) };
