@@ -322,6 +322,7 @@
 - [files-2: an upgraded till refused every edit if its witness's disk was full](files-2-full-disk-at-an-upgrade.md)
 - [files-3: after a salvage, `void` took back an old sale](files-3-second-copy-out-of-order.md)
 - [fleet-1: at full size, the lab missed units that were in motion](fleet-1-units-in-motion-taken-for-leaked.md)
+- [fleet-2: after a region's outage, servers rewrite their whole state, and fill their disks](fleet-2-an-outage-rewrites-the-state.md)
 - [forcing-1: "the log cannot be pruned" was raised for logs that were pruned seconds later](forcing-1-hasty-pruning-alarm.md)
 - [forcing-2: a force could give one dot to two decisions](forcing-2-replaced-proposal.md)
 - [forcing-3: a partition raised the alarm of a lost decision](forcing-3-takeover-alarm.md)
@@ -622,6 +623,7 @@
 - [questions-1: a refund of a visible sale timed out](questions-1-refund-times-out.md)
 - [quoted-1: `"k"` and `k` were two idempotency keys](quoted-1-two-spellings-of-a-key.md)
 - [reach-1: customers waited out `wait_ms` for a seam that had no leader in reach](reach-1-one-voter-heard.md)
+- [reader-2: a give-up's pause leaves out what only a courier had brought to the region](reader-2-a-pause-forgets-what-couriers-brought.md)
 - [reading-1: after a restore, a refund that came before its released sale was dropped](reading-1-refund-ahead-of-a-released-sale.md)
 - [reading-2: a retry sold again at a gateway that had not heard of a new sibling](reading-2-retry-beside-a-new-gateway.md)
 - [reading-3: a missing item or a null `matching` meant everything](reading-3-a-missing-value-meant-all.md)

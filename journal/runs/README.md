@@ -68,6 +68,7 @@
 - [The first check of 0.5.0](the-first-check-of-0.5.0.md)
 - [The last check of 0.4.0](the-last-check-of-0.4.0.md)
 - [A check of every promise at 149ab285](the-last-check.md)
+- [The limits on one machine](the-limits-on-one-machine.md)
 - [The peak after the speed work](the-peak-after-the-speed-work.md)
 - [The peak, and a region that is away, with chains](the-peak-and-a-region-with-chains.md)
 - [The peak, and three seeds with a region down](the-peak-and-three-owed-seeds.md)
