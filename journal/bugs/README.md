@@ -817,6 +817,7 @@
 - [security-9: one scan with the greatest clock had the last word for good](security-9-last-word-scan.md)
 - [security-10: four limits could be got round](security-10-ways-round-limits.md)
 - [security-11: a removed server's key opened the whole cluster](security-11-removed-server.md)
+- [A site's whole first slice of an item is lost from sale](seed-9008300000-a-first-slice-is-lost.md)
 - [seeds-1: with slow links in a region, seams replaced their leaders for ever](seeds-1-endless-elections.md)
 - [seeds-2: detached reads failed although every host answered](seeds-2-far-read.md)
 - [seeds-3: under heavy slowness a pending sale was granted and handed back over and over](seeds-3-slow-grants.md)
