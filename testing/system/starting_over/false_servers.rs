@@ -60,6 +60,13 @@ async fn outlasts_in(mut cluster: Cluster, lie: impl FnOnce(Call) -> Vec<ToDevic
     };
     in_time("the thief's call", posing).await;
     drop(listener);
+    // A process that another test is starting may still have a copy of that socket.
+    in_time("a free address", async {
+        while tokio::net::TcpStream::connect(cluster.address(3)).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    })
+    .await;
 
     cluster.restart(3);
     cluster.let_reach(&till, &[1, 2]);
