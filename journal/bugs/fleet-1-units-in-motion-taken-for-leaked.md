@@ -14,7 +14,7 @@ The second report has the till with just what its first `holdings` had, and 16 u
 
 This time the record shows that they were not stuck: each of the 15 has another holder in each of the three reports. Tills went on handing units back, some 70 times a second in all, for the five minutes that the final reads took. That item is scarce but not sold out, and has a thousand holders. [Units may move for half an hour](basket-1-lapsed-demand-keeps-its-share.md#how-long-units-move).
 
-**Fix.** The items that moved are read six at a time, and the tills are asked after each six. The rule, the workload and the limits are unchanged: a unit that nobody can sell is in none of the reads. A unit that moves within every round can still be missed, which fails a run and never passes one.
+**Fix.** The items that moved are read six at a time, and the tills are asked after each six. The rule, the workload and the limits are unchanged: a unit that nobody can sell is in none of the reads. A unit that moves within every round can still be missed, which fails a run and never passes one. The one full-size run since then passed, which says little.
 
 **Not done.** The checker could count a unit as accounted for if it changed holders between two reports, since it was free in between. That would have cleared the second run, and not the first. It changes the rule, so it needs a second reader.
 
