@@ -62,3 +62,43 @@ Each turn also ran three copies of `limits-return.toml` at once, to catch the vi
 | the pair's seed | 46.2; 38.5; 29.5 | 31.7; 29.1; 38.3 |
 
 Only each run's first violations were read. All were of `pending_ends_once`: a sale that was saved as pending in the outage had not settled by the final reads. The records were not kept, so we cannot say whether those sales were late or stuck.
+
+[Pending sales that never ended](../bugs/replaced-claim-is-never-refused.md) have since been fixed. That seed has not been run on the fix.
+
+## The whole table: `08710cd7` against `6c22ad78`
+
+Seeds 12391141 to 12391143. Several small fixes came after `6c22ad78`, two of them to leases and to parking. **No run had a violation or a leaked unit, and all came to rest.** Bold figures of the later build miss their limits.
+
+| | `08710cd7` | `6c22ad78` | limit |
+| --- | ---: | ---: | ---: |
+| the wait for the host, s | 41; 60; 12 | 3; 3; 3 | |
+| a region's return: until all is at the gates, s | 44.8; 37.8; 25.5 | **25.3; 22.5; 27.0** | 15 |
+| its false refusals, % | 16; 8.2; 18 | **9.1; 7.2; 16** | 1 |
+| a server's death: the worst 5 s, p99, s | 3.7; 5.1; 3.3 | 0.56; 0.54; 0.57 | 1 |
+| a best-seller: far claims | 572; 613; 634 | 109; 76; 92 | 200 |
+| its false refusals, % | 0; 0; 0 | 0; 0; 0.36 | 1 |
+| its tap to gate, p99, ms | 205; 203; 196 | 184; 187; 174 | |
+| a site's return: p99, ms | 538; 237; 178 | **334; 202; 235** | 150 |
+| a slow lease: 503s, % | 22.5; 22.8; 23.1 | 0; 0; 0 | 0 |
+| its losers' p99, ms | 648; 648; 648 | 3.4; 3.0; 2.9 | 100 |
+| the peak: tap to gate, p50, ms | 92; 84; 89 | **did not start** | 75 |
+| the same, p99 | 243; 155; 232 | **did not start** | 125 |
+| overload, one site: sales a second | 14,430; 14,805; 15,882 | **15,541; 24,500; 23,263** | three times |
+| overload, four sites | 23,112; 22,293; 25,135 | 34,587; 42,283; 42,635 | three times |
+
+The overloads offered 45,000 sales a second for 8 s to three servers on 19 cores. The later build kept up with that in the last two runs with four sites, so those two are lower bounds. The medians rose 1.6 times for one site, and at least 1.8 times for four. Three times was not shown.
+
+| `08710cd7`, then `6c22ad78` | servers short of CPU, % | servers' CPU for a sale, ms | devices' CPU for an action, ms |
+| --- | ---: | ---: | ---: |
+| a region's return | 24; 24; 20, then 16; 13; 18 | 1.96; 1.86; 1.98, then 1.79; 1.73; 2.02 | 2.02; 2.09; 1.96, then 1.86; 1.92; 1.94 |
+| a server's death | 32; 36; 24, then 23; 24; 21 | 2.22; 2.25; 1.99, then 2.04; 2.16; 2.04 | 3.07; 3.06; 2.91, then 2.69; 2.79; 2.75 |
+| a best-seller | 9; 9; 8, then 8; 7; 8 | 4.07; 4.05; 3.31, then 3.62; 3.05; 3.26 | 2.36; 2.31; 1.98, then 2.14; 1.87; 1.95 |
+| a site's return | 10; 10; 8, then 9; 8; 8 | 2.42; 2.00; 1.72, then 2.14; 1.83; 1.80 | 2.16; 2.15; 1.94, then 1.92; 1.95; 1.91 |
+| a slow lease | 3; 4; 3, then 3; 2; 2 | 7.02; 7.01; 5.68, then 6.23; 5.51; 5.28 | 0.20; 0.20; 0.17, then 0.18; 0.15; 0.15 |
+| the peak, `08710cd7` alone | 17; 12; 15 | 1.87; 1.54; 1.72 | 3.71; 3.73; 3.74 |
+| overload, one site | | 0.23; 0.23; 0.20, then 0.27; 0.18; 0.20 | |
+| overload, four sites | | 0.20; 0.22; 0.21, then 0.22; 0.20; 0.19 | |
+
+The host took more from the earlier build's turns, which also had the peak in them. The third pair is the fairest. **By that pair, neither return is any quicker, and the CPU for a sale or an action has hardly changed.** The death, the best-seller and the lease gained far more than the noise.
+
+**The peak did not start on the later build**, in any of three tries: the lab ran out of its 20,000 open files. It reckons with four for each device. We infer that [spare connections](../decisions/spare-connections.md), which pass through its proxy, make that eight.
