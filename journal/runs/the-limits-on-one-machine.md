@@ -1,6 +1,6 @@
 # The limits on one machine
 
-Three comparisons, each on an AMD EPYC with 32 virtual cores that ran nothing else. Two builds took turns, three runs each, and both runs of a pair had one seed. Semicolons separate the pairs. Every run is here.
+Three comparisons, each on an AMD EPYC with 32 virtual cores that ran nothing else. Two builds took turns, except in the last section, three runs each, and both runs of a pair had one seed. Semicolons separate the pairs. Every run is here.
 
 ## Method
 
@@ -102,3 +102,25 @@ The overloads offered 45,000 sales a second for 8 s to three servers on 19 cores
 The host took more from the earlier build's turns, which also had the peak in them. The third pair is the fairest. **By that pair, neither return is any quicker, and the CPU for a sale or an action has hardly changed.** The death, the best-seller and the lease gained far more than the noise.
 
 **The peak did not start on the later build**, in any of three tries: the lab ran out of its 20,000 open files. It reckons with four for each device. We infer that [spare connections](../decisions/spare-connections.md), which pass through its proxy, make that eight.
+
+## The peak, with the lab in two processes: `f9e99c58`
+
+So the peak ran afterwards as [two of the lab's hosts](../../testing/lab/README.md#on-many-hosts) on one machine, with `--hosts 127.0.0.1,127.0.0.2` and the same three seeds. **These runs did not take turns with those of `08710cd7`**, which are the ones above, on another machine of the same kind and with one lab process. None had a violation or a leaked unit.
+
+| | `08710cd7` | `f9e99c58` | limit |
+| --- | ---: | ---: | ---: |
+| the wait for the host, s | 41; 60; 12 in the whole turn | 6; 5; 2 | |
+| servers short of CPU, % | 17; 12; 15 | **17; 13; 14** | 5 |
+| tap to gate, p50, ms | 92; 84; 89 | **89; 82; 83** | 75 |
+| tap to gate, p99, ms | 243; 155; 232 | **198; 149; 165** | 125 |
+| edits a second | 15,501; 16,921; 16,216 | 15,573; 16,918; 16,190 | 15,000 |
+| false refusals, % | 2.9; 0; 0.86 | **2.9**; 0; 0.60 | 1 |
+| a stocked sale at the till, p50, ms | 29; 26; 28 | **29; 26; 26** | 24 |
+| for each sale: servers' CPU, ms | 1.87; 1.54; 1.72 | 2.04; 1.64; 1.81 | |
+| for each sale: servers' writes, kB | 8.6; 7.2; 8.3 | 10.5; 7.9; 9.6 | |
+| devices' CPU for an action, ms | 3.71; 3.73; 3.74 | 3.66; 3.63; 3.59 | |
+| a gate's CPU for each row, µs | 56; 53; 54 | **55; 51; 52** | 22 |
+| a gate's writes for each row, bytes | 304; 306; 300 | **303; 304; 303** | 200 |
+| the largest server, MB | 785; 756; 793 | 941; 872; 932 | 2,048 |
+
+Both limits on tap to gate are missed, on a machine whose devices alone take 18 cores. In each pair the servers use 5 to 9% more CPU, write 10 to 22% more, and have 15 to 20% more memory.
