@@ -55,11 +55,14 @@ function smallMessages() {
 await rig.main(async () => {
   const cluster = await rig.cluster();
   const [ofPage, ofNative] = [link(), link()];
-  for (const pid of cluster.serverPids()) {
-    const port = Number(readFileSync(`/proc/${pid}/cmdline`, "utf8").match(/--web=[^\0]+:(\d+)/)[1]);
+  const ports = cluster.serverPids().map((pid) => Number(readFileSync(`/proc/${pid}/cmdline`, "utf8").match(/--web=[^\0]+:(\d+)/)[1]));
+  const standBefore = (offset) => (port) => {
     const front = createServer((near) => ofPage(near, connect(port, "127.0.0.1"), rig.CONTROL ? smallMessages() : undefined));
-    await once(front.listen(port + 1000, "127.0.0.1"), "listening");
-  }
+    return once(front.listen(port + offset, "127.0.0.1"), "listening").then(() => true, () => false);
+  };
+  // Another case's servers may have those ports.
+  let offset = 1000;
+  while ((await Promise.all(ports.map(standBefore(offset)))).includes(false)) offset += 100;
   const socks = createServer(async (near) => {
     near.on("error", () => {}).once("data", () => {
       near.write(Buffer.of(5, 0));
@@ -71,7 +74,7 @@ await rig.main(async () => {
   });
   await once(socks.listen(0, "127.0.0.1"), "listening");
   const settings = join(cluster.directory, "cluster.toml");
-  writeFileSync(settings, readFileSync(settings, "utf8").replace("{port+1}", "{port+1001}"));
+  writeFileSync(settings, readFileSync(settings, "utf8").replace("{port+1}", `{port+${offset + 1}}`));
 
   const [site, browser, office] = [await rig.site(), await rig.browser(), await cluster.device("office")];
   const page = await rig.open(await browser.visit(site), { token: cluster.browserToken() });
