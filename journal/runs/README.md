@@ -64,6 +64,7 @@
 - [What a sale costs a server](server-cost.md)
 - [Starved gates, and founders that stutter](starved-gates-and-stuttering-founders.md)
 - [Tests that changed with the removals](tests-that-changed-with-the-removals.md)
+- [The check of the work on speed](the-check-of-the-speed-work.md)
 - [The final build, against format 35, Turso and PouchDB](the-final-build-and-its-peers.md)
 - [The first check of 0.5.0](the-first-check-of-0.5.0.md)
 - [The last check of 0.4.0](the-last-check-of-0.4.0.md)
