@@ -20,7 +20,7 @@
 - One run of `limits-slow-lease.toml`, seed 771, had 56,036 violations, and sold no seat. Its servers had no core for 96% of the time. Its output was overwritten, so we do not know which rule broke. The same seed on one core had none.
 - `limits-return.toml` with seed 4417303 did not come to rest on a starved machine, since one till kept a pending sale. It has not run since [the likely cause](../bugs/replaced-claim-is-never-refused.md) was fixed.
 
-**The suite starved itself.** In two of three runs of `scripts/test`, one or two cases failed, each time others. All ran while the system tests and the browsers did too, and their servers' logs have long waits for a core. So those steps now follow the cases. No test's limits have changed. Three other failures were races for a port or for a new cluster's first greeting, and are mended in those tests.
+**The suite starved itself.** In two of three runs of `scripts/test`, one or two cases failed, each time others. All ran while the system tests and the browsers did too, and their servers' logs have long waits for a core. So those steps now follow the cases. No test's limits have changed. Three other failures were races for a port or for a new cluster's first greeting, and are mended in those tests. A fourth run, in the new order, failed one other case: it kept repeating a force that had gone through. That is mended too, and no whole run has followed. So more cases may have such races.
 
 **A second reading** of the changed tests found that several had lost a variant, and those are back. These points stand:
 

@@ -47,9 +47,15 @@ def test_an_item_has_one_keeper_although_the_server_that_forces_the_root_is_behi
     dark.clear()
     until(lambda: cluster.serves(6, 7, 8))
     force = (*FORCE, "tour", "--no-wait", *cluster.network.proxy("force"))
-    if not eventually(lambda: cluster.command(*force).worked, 20, 1):
+
+    def is_forced() -> bool:
+        """An order that got no answer in time may go through all the same. With two voters dead, nothing else lets server 3 lead."""
+        ran = cluster.command(*force)
+        return ran.worked or "server 3 leads it" in ran.said
+
+    if not eventually(is_forced, 20, 1):
         cluster.network.throttle(lambda sender, receiver: False, 1)  # It waits for the backlog.
-        until(lambda: cluster.command(*force).worked, 1)
+        until(is_forced, 1)
     until(lambda: "tour" in cluster.leaders(3))
     far.ask("create_items", **request)
     sells(far, "1C")
