@@ -8,4 +8,4 @@
 
 **Fix.** Each row that a reset reads lets the query be one more key behind, until a delivery is small again. So the memory for stale keys is bounded by the shape's size, and only while the consumer catches up. A consumer that is slower than the changes still starts over.
 
-**Test.** `a_large_query_does_not_start_over_for_what_changes_while_its_reset_is_taken_in`. It counts keys, and replaces the case on real processes, which judged by the clock. That case passed with the fix.
+**Test.** `a_large_query_does_not_start_over_for_what_changes_while_its_reset_is_taken_in`. It counts keys. The case `strain-2` shows it on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** The same slack. The suggested fix, to take the stale keys at each step of the scan, would have missed those that come while the indexes are made, which is one long step. All tables share the slack, since one waits while another is built, and two could otherwise restart each other.
 
-**Test.** `no_table_starts_over_for_the_changes_that_come_while_one_is_built`. It replaces the case on real processes, which judged by the clock, and which passed with the fix.
+**Test.** `no_table_starts_over_for_the_changes_that_come_while_one_is_built`. The case `strain-3` shows it on real processes.

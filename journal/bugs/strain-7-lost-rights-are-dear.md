@@ -8,4 +8,4 @@
 
 **Fix.** A right whose seal shows that it was lost is not charged so: it was claimed, at its role's rate. One with no seal that counts still is. A give-up's pause was not timed again.
 
-**Test.** `sales_on_lost_rights_that_have_seals_are_not_held_back_as_those_on_made_up_ones_are`. It replaces the case on real processes, which judged by the clock. That case, with 18,000 seats, took 13 s in all with the fix.
+**Test.** `sales_on_lost_rights_that_have_seals_are_not_held_back_as_those_on_made_up_ones_are`. The case `strain-7`, with 18,000 seats, took 13 s in all with the fix.

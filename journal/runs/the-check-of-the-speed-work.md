@@ -24,6 +24,5 @@
 
 **A second reading** of the changed tests found that several had lost a variant, and those are back. These points stand:
 
-- The cases for strain-2, 3 and 7 judged by the clock, and were replaced by tests that count. That of strain-3 does not cover its one call in `replica/tables.rs`.
 - The cases for strain-4 and 5 count bytes and batches, and have lost their limits on time.
 - The simulator demands no offline sale of a till that has just been reinstated. Promise 20 names no such exception, though the manual does.
